@@ -28,7 +28,7 @@ final class CandidateIndex {
     /** The least number of small files that a round merges. */
     static final int MIN_FILE_COUNT = 4;
 
-    /** The least number of small files, each from another write, that are merged without waiting for a round. */
+    /** The highest value of ShardAssignment.getEarlyFileCount. */
     static final int EARLY_FILE_COUNT = 64;
 
     /** A file with a smaller share of live rows is rewritten by a round. */
@@ -47,6 +47,7 @@ final class CandidateIndex {
 
     private final SortOrder order;
     private final int shardMask;
+    private final int earlyFileCount;
     private Map<Object, ManifestCandidates> candidatesByManifest = new HashMap<>();
 
     /** By partition hash. A small file weighs 1. One that is rewritten even alone weighs MIN_FILE_COUNT or EARLY_FILE_COUNT. */
@@ -55,10 +56,11 @@ final class CandidateIndex {
     /** The partitions that weigh at least MIN_FILE_COUNT. */
     private final LongSet mergeableHashes = new LongOpenHashSet();
 
-    /** The partitions that weigh at least EARLY_FILE_COUNT and are in a manifest that is newer than the last poll. */
+    /** The partitions that weigh at least earlyFileCount and are in a manifest that is newer than the last poll. */
     private final LongSet growingHashes = new LongOpenHashSet();
 
-    CandidateIndex(SortOrder order, int shardMask) {
+    CandidateIndex(SortOrder order, int shardMask, int earlyFileCount) {
+        this.earlyFileCount = earlyFileCount;
         this.order = order;
         this.shardMask = shardMask;
     }
@@ -74,6 +76,10 @@ final class CandidateIndex {
 
     SortOrder getOrder() {
         return order;
+    }
+
+    int getEarlyFileCount() {
+        return earlyFileCount;
     }
 
     int getShardMask() {
@@ -169,7 +175,7 @@ final class CandidateIndex {
             int increment = sign * candidates.weights.getInt(index);
             int weight = weightsByHash.addTo(partitionHash, increment) + increment;
             setMembership(mergeableHashes, partitionHash, weight >= MIN_FILE_COUNT);
-            setMembership(growingHashes, partitionHash, weight >= EARLY_FILE_COUNT);
+            setMembership(growingHashes, partitionHash, weight >= earlyFileCount);
             if (weight == 0) {
                 weightsByHash.remove(partitionHash);
             }

@@ -1,6 +1,5 @@
 package io.nyala.storage.compaction;
 
-import static io.nyala.storage.compaction.CandidateIndex.EARLY_FILE_COUNT;
 import static io.nyala.storage.compaction.CandidateIndex.MIN_FILE_COUNT;
 
 import io.nyala.metadata.MetadataSnapshot;
@@ -153,7 +152,8 @@ final class CompactionPlanner {
                                         .filter(candidate -> !windowFileIds.contains(
                                                 candidate.file().fileId()))
                                         .toList())
-                                .map(partition -> selectEarlyFiles(snapshot, table, partition))));
+                                .map(partition ->
+                                        selectEarlyFiles(snapshot, table, partition, index.getEarlyFileCount()))));
             }
         }
         return merges;
@@ -171,9 +171,10 @@ final class CompactionPlanner {
                 table.getId(),
                 (_, index) -> index != null
                                 && index.getShardMask() == shardMask
+                                && index.getEarlyFileCount() == assignment.getEarlyFileCount()
                                 && index.getOrder().equals(order)
                         ? index
-                        : new CandidateIndex(order, shardMask));
+                        : new CandidateIndex(order, shardMask, assignment.getEarlyFileCount()));
     }
 
     private List<Candidate> selectObservedFiles(List<Candidate> partition) {
@@ -183,10 +184,10 @@ final class CompactionPlanner {
                 .toList();
     }
 
-    /** Returns the smallest files of partition that satisfy EARLY_GROWTH_FACTOR, if EARLY_FILE_COUNT writes added them,
+    /** Returns the smallest files of partition that satisfy EARLY_GROWTH_FACTOR, if minWriteCount writes added them,
      * and the files that are mostly deleted. */
     private List<Candidate> selectEarlyFiles(
-            MetadataSnapshot snapshot, TableMetadata table, List<Candidate> partition) {
+            MetadataSnapshot snapshot, TableMetadata table, List<Candidate> partition, int minWriteCount) {
         List<Candidate> selected = new ArrayList<>();
         long rowCount = 0;
         for (Candidate candidate : partition) {
@@ -206,7 +207,7 @@ final class CompactionPlanner {
         int writeCount =
                 RecentFiles.countWrites(selected.stream().map(Candidate::file).toList());
         return Stream.concat(
-                        writeCount >= EARLY_FILE_COUNT ? selected.stream() : Stream.empty(),
+                        writeCount >= minWriteCount ? selected.stream() : Stream.empty(),
                         partition.stream()
                                 .filter(candidate -> CandidateIndex.isMostlyDeleted(candidate.file())
                                         && allowsEarlyMerge(candidate.file())))

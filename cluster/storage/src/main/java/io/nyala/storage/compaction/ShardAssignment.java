@@ -17,6 +17,11 @@ final class ShardAssignment {
     /** Bounds the workers that index one table, and the commits that rewrite one of its manifests in a round. */
     static final int SHARD_COUNT = 16;
 
+    /** From this size on, most small files of a partition each add a worker to its queries. */
+    private static final int LARGE_CLUSTER_WORKER_COUNT = 32;
+
+    private static final int LARGE_CLUSTER_EARLY_FILE_COUNT = 16;
+
     private final List<String> workerNames;
     private final int localIndex;
     private final boolean isSharded;
@@ -54,6 +59,13 @@ final class ShardAssignment {
         return shardMask;
     }
 
+    /** Returns the least number of small files, each from another write, that are merged without waiting for a round. */
+    int getEarlyFileCount() {
+        return workerNames.size() >= LARGE_CLUSTER_WORKER_COUNT
+                ? LARGE_CLUSTER_EARLY_FILE_COUNT
+                : CandidateIndex.EARLY_FILE_COUNT;
+    }
+
     /** Whether the local worker does the table's background work that is not divided by partition. */
     boolean ownsTable(int tableId) {
         return ownsShard(tableId, 0);
@@ -67,7 +79,12 @@ final class ShardAssignment {
         }
         long shardHash = HashCommon.murmurHash3((long) tableId * SHARD_COUNT + shard);
         long localScore = computeScore(workerNames.get(localIndex), shardHash);
-        return workerNames.stream().noneMatch(name -> computeScore(name, shardHash) > localScore);
+        for (int index = 0; index < workerNames.size(); index++) {
+            if (computeScore(workerNames.get(index), shardHash) > localScore) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private static long computeScore(String workerName, long shardHash) {

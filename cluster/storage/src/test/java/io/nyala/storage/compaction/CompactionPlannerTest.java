@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -206,6 +207,26 @@ class CompactionPlannerTest {
                 .containsExactlyInAnyOrderElementsOf(findFiles(5000).stream()
                         .filter(file -> FileIds.getWriteId(file.fileId()) / WriteWindow.WRITE_COUNT < openWindowIndex)
                         .toList());
+    }
+
+    @Test
+    void mergesFewerFilesEarlyInALargeCluster() {
+        List<String> names =
+                IntStream.range(0, 32).mapToObj(index -> "worker-" + index).toList();
+        Map<String, CompactionPlanner> planners = new HashMap<>();
+        Supplier<List<DataFile>> planFiles = () -> listFiles(names.stream()
+                .flatMap(name -> planners
+                        .computeIfAbsent(name, _ -> new CompactionPlanner())
+                        .planEarlyMerges(workers.getState(), new ShardAssignment(names, name, true))
+                        .stream())
+                .toList());
+        assertThat(planFiles.get()).isEmpty();
+        addFiles(15, 1, 1);
+        assertThat(planFiles.get()).isEmpty();
+
+        addFiles(1, 1, 1);
+
+        assertThat(planFiles.get()).hasSize(16);
     }
 
     private List<Merge> planRound() {
