@@ -81,7 +81,9 @@ public final class LocalFileStore implements FileStore {
     public CompletableFuture<RoaringBitmap> readDeletedRows(DeletionVector vector, List<String> workerNames) {
         try {
             return CompletableFuture.completedFuture(VectorFileFormat.decodeBitmap(
-                    Files.readAllBytes(getLocalPath(vector.file().fileId())), vector));
+                    vector.file().fileId(),
+                    Files.readAllBytes(getLocalPath(vector.file().fileId())),
+                    vector.offset()));
         } catch (IOException e) {
             return CompletableFuture.failedFuture(
                     new ReplicaFailureException(workerName, vector.file().fileId(), e));

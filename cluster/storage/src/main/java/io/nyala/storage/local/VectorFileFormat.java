@@ -2,7 +2,6 @@ package io.nyala.storage.local;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.file.DeletionVector;
 import java.nio.ByteBuffer;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
@@ -14,10 +13,12 @@ public final class VectorFileFormat {
 
     private static final int FORMAT_VERSION = 1;
 
+    public static final int HEADER_BYTES = 2 * Integer.BYTES;
+
     private VectorFileFormat() {}
 
     public static byte[] encodeHeader() {
-        return ByteBuffer.allocate(2 * Integer.BYTES)
+        return ByteBuffer.allocate(HEADER_BYTES)
                 .putInt(MAGIC)
                 .putInt(FORMAT_VERSION)
                 .array();
@@ -29,21 +30,16 @@ public final class VectorFileFormat {
         return buffer.array();
     }
 
-    /** @param content the whole file of vector, with a verified checksum */
-    public static RoaringBitmap decodeBitmap(byte[] content, DeletionVector vector) {
+    /** @param content a whole vector file, with a verified checksum */
+    public static RoaringBitmap decodeBitmap(long fileId, byte[] content, int offset) {
         ByteBuffer buffer = ByteBuffer.wrap(content);
         int version = buffer.getInt() == MAGIC ? buffer.getInt() : 0;
         if (version != FORMAT_VERSION) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "vector file %016x has format version %d, but this release reads version %d"
-                            .formatted(vector.file().fileId(), version, FORMAT_VERSION));
+                            .formatted(fileId, version, FORMAT_VERSION));
         }
-        RoaringBitmap bitmap = new ImmutableRoaringBitmap(buffer.position(vector.offset())).toRoaringBitmap();
-        if (bitmap.getLongCardinality() != vector.deletedRowCount()) {
-            throw new IllegalStateException(
-                    "the bitmap of " + vector + " has " + bitmap.getLongCardinality() + " rows");
-        }
-        return bitmap;
+        return new ImmutableRoaringBitmap(buffer.position(offset)).toRoaringBitmap();
     }
 }

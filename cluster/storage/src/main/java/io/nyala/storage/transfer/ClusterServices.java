@@ -43,6 +43,7 @@ public record ClusterServices(
     public static final int BOUNDS_MESSAGE = 89;
     public static final int HANDOVER_MESSAGE = 90;
     public static final int DISKS_MESSAGE = 91;
+    static final int BITMAP_MESSAGE = 97;
 
     public ClusterServices(RpcTransport transport, MembershipService membership, MetadataService metadata) {
         this(
