@@ -13,7 +13,7 @@ final class RequestThrottle {
     /** Parsing and analyzing this much text takes a few milliseconds. */
     private static final int MAX_FREE_LENGTH = 32 << 10;
 
-    private static final int STATEMENT_OVERHEAD_LENGTH = 256;
+    private static final int STATEMENT_OVERHEAD_LENGTH = 1024;
     private static final long MAX_SLOT_NANOS = 500_000_000;
     private static final long POLL_MILLIS = 200;
 
