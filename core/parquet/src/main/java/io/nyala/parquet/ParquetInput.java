@@ -23,6 +23,11 @@ public interface ParquetInput extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** Returns how many bytes are worth reading in vain to save one request. */
+    default int getRequestCostBytes() {
+        return 0;
+    }
+
     /** Cancels the reads of readRanges that overlap none of ranges, and releases their buffers. */
     default void retainRanges(List<ByteRange> ranges) {}
 

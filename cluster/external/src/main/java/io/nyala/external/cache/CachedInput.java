@@ -28,7 +28,13 @@ final class CachedInput implements ParquetInput {
     private static final Logger LOG = LoggerFactory.getLogger(CachedInput.class);
 
     /** A store transfers this in a small part of the time of a further request. */
-    private static final int MAX_GAP_BYTES = 128 << 10;
+    private static final int MIN_GAP_BYTES = 128 << 10;
+
+    /** One connection transfers this in about the time of a further request. */
+    private static final int MAX_GAP_BYTES = 1 << 20;
+
+    /** Between those limits, this bounds the share of the cache that gaps take. */
+    private static final int REQUESTED_BYTES_PER_GAP_BYTE = 4;
 
     private static final int MAX_REPAIR_COUNT = 2;
 
@@ -52,6 +58,11 @@ final class CachedInput implements ParquetInput {
     }
 
     @Override
+    public int getRequestCostBytes() {
+        return MAX_GAP_BYTES;
+    }
+
+    @Override
     public void loadWindow(ByteWindow window, long position, int length) {
         ByteRange range = alignRange(ByteRange.ofLength(position, length));
         boolean isLoaded = false;
@@ -70,13 +81,18 @@ final class CachedInput implements ParquetInput {
     @Override
     public CompletableFuture<?> readRanges(List<ByteRange> ranges) {
         List<CompletableFuture<?>> futures = new ArrayList<>();
-        for (ByteRange range :
-                ByteRange.mergeRanges(ranges.stream().map(this::alignRange).toList(), MAX_GAP_BYTES)) {
+        List<ByteRange> requested =
+                ByteRange.mergeRanges(ranges.stream().map(this::alignRange).toList(), MIN_GAP_BYTES);
+        Iterator<ByteRange> spans = bridgeGaps(requested).iterator();
+        long spanEnd = 0;
+        for (ByteRange range : requested) {
+            // A download starts at a requested byte, so a gap after a cached range is skipped.
+            spanEnd = range.end() > spanEnd ? spans.next().end() : spanEnd;
             for (long position = range.start(); position < range.end(); ) {
                 ExtentReader reader = findReader(position);
                 reader = reader != null
                         ? reader
-                        : addReader(cache.pinExtent(object, objectId, new ByteRange(position, range.end()), account));
+                        : addReader(cache.pinExtent(object, objectId, new ByteRange(position, spanEnd), account));
                 futures.add(reader.prefetchFile());
                 position = reader.extent.range.end();
             }
@@ -93,6 +109,11 @@ final class CachedInput implements ParquetInput {
     @Override
     public void close() {
         removeReaders(_ -> true);
+    }
+
+    private static List<ByteRange> bridgeGaps(List<ByteRange> ranges) {
+        long allowedBytes = ranges.stream().mapToLong(ByteRange::getLength).sum() / REQUESTED_BYTES_PER_GAP_BYTE;
+        return ByteRange.mergeRanges(ranges, Math.min(MAX_GAP_BYTES, allowedBytes / Math.max(1, ranges.size() - 1)));
     }
 
     private boolean readBlocks(ByteRange range, byte[] target) {

@@ -179,6 +179,7 @@ final class RowGroupScanner {
                 && !activeSteps.isEmpty()
                 && filterReaders.size() < readers.size()
                 && probeCreditRows > 0
+                && isProbeWorthItsRequests(part.rowGroup, filterReaders, readers)
                 && (hasManyFiles
                         || getRows(part).getRowCount() > MAX_LOOKUP_ROW_COUNT
                         || part.rowGroup.rowCount() <= MAX_LOOKUP_ROW_COUNT)
@@ -323,10 +324,20 @@ final class RowGroupScanner {
     }
 
     private double getPlannedFraction(List<ColumnReader> readers, RowGroup rowGroup) {
-        long byteCount = readers.stream()
+        return (double) maxPlannedBytes / (double) Math.max(1, sumChunkBytes(readers, rowGroup));
+    }
+
+    /** A probe requests each column of the filter by itself, and can save at most the other columns. */
+    private boolean isProbeWorthItsRequests(
+            RowGroup rowGroup, List<ColumnReader> filterReaders, List<ColumnReader> readers) {
+        return sumChunkBytes(readers, rowGroup) - sumChunkBytes(filterReaders, rowGroup)
+                >= (long) filterReaders.size() * Objects.requireNonNull(input).getRequestCostBytes();
+    }
+
+    private static long sumChunkBytes(List<ColumnReader> readers, RowGroup rowGroup) {
+        return readers.stream()
                 .mapToLong(reader -> reader.getChunkBytes(rowGroup))
                 .sum();
-        return (double) maxPlannedBytes / (double) Math.max(1, byteCount);
     }
 
     private static RowSelection getRows(RowGroupPart part) {

@@ -77,6 +77,23 @@ class ExternalCacheTest extends S3TestBase {
         assertThat(sumMetric(READ_BYTES)).isZero();
     }
 
+    @Test
+    void filteredScanOfNearbyColumnsNeedsOneRequestPerRowGroup() throws Exception {
+        server.putObject(
+                getKey("e/0.parquet"),
+                writeParquet(
+                        directory.resolve("0.parquet"),
+                        "SELECT i AS id, i::int AS unused, i AS weight, md5(i::text) AS code FROM range(2 * 65536) r(i)",
+                        "COMPRESSION uncompressed",
+                        "ROW_GROUP_SIZE 65536"));
+        execute(formatCreate("e"));
+        restartWorkers(Files::delete);
+        assertThat(queryRows("SELECT max(weight) FROM e WHERE id % 2 = 0")).containsExactly("131070");
+        assertThat(sumMetric("nyala_external_requests_total{attempt=\"first\"}"))
+                .as("the footer and two row groups")
+                .isEqualTo(3);
+    }
+
     private static void waitForDeletions() {
         Await.waitUntil(
                 "the deletion of evicted ranges",
