@@ -113,11 +113,11 @@ final class DeltaIntegerDecoder implements ValueDecoder {
         }
     }
 
-    /** The deltas of INT32 wrap around at 32 bits. */
+    /** The deltas of INT32 wrap around at 32 bits. AVX2 has no arithmetic shift of longs. */
     private LongVector createVector(long[] values, int count) {
         if (unusedBits > 0) {
             for (int index = 0; index < count; index++) {
-                values[index] = values[index] << Integer.SIZE >> Integer.SIZE;
+                values[index] = ((values[index] - Integer.MIN_VALUE) & 0xFFFF_FFFFL) + Integer.MIN_VALUE;
             }
         }
         return new LongVector(values, null, count);

@@ -7,6 +7,7 @@ import io.nyala.execution.buffer.PartitionedRows;
 import io.nyala.execution.buffer.RowPartitioner;
 import io.nyala.execution.buffer.RowStore;
 import io.nyala.execution.hash.ArrayPolicy;
+import io.nyala.execution.hash.BitmapKeySet;
 import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
@@ -18,12 +19,12 @@ import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +42,15 @@ public final class Aggregation implements SinkFactory {
     private static final long MAX_UNPARTITIONED_BYTES = 1 << 20;
     private static final long MIN_RETAINED_PARTITIONER_BYTES = 16 << 20;
 
+    /** The bitmaps of finished instances cannot spill, so they take at most this share of the query's memory limit. */
+    private static final double MAX_BITMAP_MEMORY_SHARE = 0.125;
+
     private final AggregateLayout layout;
     private final PlanNodeContext context;
     private final AtomicInteger sinkCount = new AtomicInteger();
     private final Queue<GroupAggregator> smallTables = new ConcurrentLinkedQueue<>();
     private final RowStore smallInput;
+    private final AtomicLong bitmapBytes = new AtomicLong();
 
     @GuardedBy("this")
     private List<AggregatePartition> partitions = List.of();
@@ -64,6 +69,7 @@ public final class Aggregation implements SinkFactory {
 
     @Override
     public CompletableFuture<?> finishInput() {
+        smallTables.stream().filter(GroupAggregator::hasBitmap).findFirst().ifPresent(this::mergeIntoBitmap);
         if (isPartitioned()) {
             for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
                 partitionStates(table);
@@ -74,9 +80,11 @@ public final class Aggregation implements SinkFactory {
             }
 
         } else {
-            GroupAggregator merged = takeMergeTarget();
+            GroupAggregator merged = smallTables.isEmpty()
+                    ? new GroupAggregator(layout, ArrayPolicy.DENSE, context)
+                    : smallTables.remove();
             for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
-                merged.mergeTable(table);
+                table.drainStates().forEachBatch(merged::mergeStates);
             }
             smallInput.getBatches().forEach(merged::addInput);
             smallTables.add(merged);
@@ -106,13 +114,27 @@ public final class Aggregation implements SinkFactory {
         closedPartitions.forEach(AggregatePartition::close);
     }
 
-    /** Prefers a bitmap, since its keys might not fit a hash table. */
-    private GroupAggregator takeMergeTarget() {
-        GroupAggregator target = smallTables.stream()
-                .max(Comparator.comparing(GroupAggregator::hasBitmap))
-                .orElseGet(() -> new GroupAggregator(layout, ArrayPolicy.DENSE, context));
+    /** Leaves only target in smallTables. A table that might make it too large is partitioned instead. */
+    private void mergeIntoBitmap(GroupAggregator target) {
         smallTables.remove(target);
-        return target;
+        for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
+            if (target.tryMergeBitmap(table)) {
+                continue;
+            }
+            if (isWithinBitmapLimit(
+                    target.getRetainedBytes() + (long) table.getGroupCount() * BitmapKeySet.PAGE_BYTES)) {
+                table.drainStates().forEachBatch(target::mergeStates);
+            } else {
+                partitionStates(table);
+            }
+        }
+        smallTables.add(target);
+    }
+
+    private boolean isWithinBitmapLimit(long byteCount) {
+        return (double) byteCount
+                        <= MAX_BITMAP_MEMORY_SHARE * (double) context.memory().getLimitBytes()
+                && !context.memory().isUnderPressure();
     }
 
     private synchronized boolean isPartitioned() {
@@ -184,9 +206,9 @@ public final class Aggregation implements SinkFactory {
             firstRows.getBatches().forEach(smallInput::addBatch);
             GroupAggregator table = preAggregator.takeTable();
             if (table != null
-                    && !table.hasBitmap()
                     && table.getGroupCount() > MAX_UNPARTITIONED_COUNT
-                    && sinkCount.get() > 1) {
+                    && sinkCount.get() > 1
+                    && !(table.hasBitmap() && isWithinBitmapLimit(bitmapBytes.addAndGet(table.getRetainedBytes())))) {
                 addStates(table);
             } else if (table != null) {
                 smallTables.add(table);

@@ -101,13 +101,13 @@ final class GroupAggregator implements AutoCloseable {
         }
     }
 
-    /** Adds the groups of other, and closes it. */
-    void mergeTable(GroupAggregator other) {
-        if (keySet != null && other.keySet != null && keySet.tryAddSet(other.keySet)) {
+    /** Adds the keys of other and closes it, if both have bitmaps with the same layout. */
+    boolean tryMergeBitmap(GroupAggregator other) {
+        boolean isMerged = keySet != null && other.keySet != null && keySet.tryAddSet(other.keySet);
+        if (isMerged) {
             other.close();
-        } else {
-            other.drainStates().forEachBatch(this::mergeStates);
         }
+        return isMerged;
     }
 
     /** Replaces the table by a BitmapKeySet of about maxBytes or less if there are no calls and the keys so far are dense enough. */

@@ -2,6 +2,7 @@ package io.nyala.execution.aggregate;
 
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.ArrayPolicy;
+import io.nyala.execution.hash.BitmapKeySet;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +42,13 @@ final class PreAggregator implements AutoCloseable {
     /** The keys of this many groups decide whether a bitmap replaces a table without calls. */
     private static final int BITMAP_SAMPLE_GROUP_COUNT = 24 * 1024;
 
-    /** A full bitmap that takes more than a hash table is not followed by another. */
+    /** One batch of sparse keys adds half as much to a bitmap. */
+    private static final long MIN_BITMAP_LIMIT_BYTES = 2L * Batch.TARGET_ROW_COUNT * BitmapKeySet.PAGE_BYTES;
+
+    /** A bitmap that takes more than a hash table ends at MAX_SPARSE_BITMAP_BYTES, and is not followed by another. */
     private static final int MAX_BITMAP_BYTES_PER_KEY = 16;
+
+    private static final long MAX_SPARSE_BITMAP_BYTES = 8 << 20;
 
     private static final long MIN_COLLECTED_BYTES = 1 << 20;
     private static final long COLLECTED_BYTES_PER_GROUP = 32 * 1024;
@@ -112,15 +118,18 @@ final class PreAggregator implements AutoCloseable {
         int groupCount = aggregator.getGroupCount();
         if (mayUseBitmap && groupCount >= BITMAP_SAMPLE_GROUP_COUNT && !isFrozen) {
             mayUseBitmap = false;
-            if (aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
+            if (getInstanceLimitBytes() >= MIN_BITMAP_LIMIT_BYTES
+                    && aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
                 context.addToCounter("bitmaps", 1);
             }
         }
         if (aggregator.hasBitmap()) {
-            if (aggregator.getRetainedBytes() < getMaxRetainedBytes()) {
+            long byteCount = aggregator.getRetainedBytes();
+            boolean isDense = byteCount / MAX_BITMAP_BYTES_PER_KEY < groupCount;
+            if (byteCount < getMaxRetainedBytes() && (isDense || byteCount < MAX_SPARSE_BITMAP_BYTES)) {
                 return null;
             }
-            mayUseBitmap = aggregator.getRetainedBytes() / MAX_BITMAP_BYTES_PER_KEY < groupCount;
+            mayUseBitmap = isDense;
             return takeTable();
         }
         double groupsPerRow = (double) groupCount / aggregatedRowCount;
@@ -242,14 +251,17 @@ final class PreAggregator implements AutoCloseable {
     }
 
     private long getMaxRetainedBytes() {
-        // The tables of many pipelines double at about the same time, which would pass the limit before any is flushed.
-        long instanceBytes = context.memory().getGrantLimitBytes()
-                / Math.max(1, context.memory().getActiveInstanceCount());
         return context.memory().isUnderPressure()
                 ? context.getBufferBytes()
-                : Math.min(
-                        Math.min(maxRetainedBytes, instanceBytes),
-                        context.spillSpace().getThresholdBytes());
+                : Math.min(getInstanceLimitBytes(), context.spillSpace().getThresholdBytes());
+    }
+
+    /** The tables of many pipelines double at about the same time, which would pass the limit before any is flushed. */
+    private long getInstanceLimitBytes() {
+        return Math.min(
+                maxRetainedBytes,
+                context.memory().getGrantLimitBytes()
+                        / Math.max(1, context.memory().getActiveInstanceCount()));
     }
 
     /** Collected rows do not shrink, so they leave while they are in the cache, once each state is long enough. */

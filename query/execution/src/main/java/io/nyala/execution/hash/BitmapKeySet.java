@@ -21,6 +21,9 @@ public final class BitmapKeySet {
     private static final int PAGE_BIT_COUNT = 1 << PAGE_SHIFT;
     private static final int PAGE_WORD_COUNT = PAGE_BIT_COUNT / Long.SIZE;
 
+    /** One key can add at most this many bytes of bits. */
+    public static final int PAGE_BYTES = PAGE_BIT_COUNT / Byte.SIZE;
+
     /** Pages are allocated in chunks, so that growth copies none. */
     private static final int CHUNK_SHIFT = 7;
 
@@ -58,9 +61,7 @@ public final class BitmapKeySet {
             if (keyTypes.get(column).getPhysicalType() == PhysicalType.LONG) {
                 BitmapKeySet candidate = new BitmapKeySet(keyTypes, column, parent.createChild());
                 int maxPageCount = best == null
-                        ? (int) Math.min(
-                                table.getGroupCount() / MIN_SAMPLED_KEYS_PER_PAGE,
-                                maxBytes / (PAGE_BIT_COUNT / Byte.SIZE))
+                        ? (int) Math.min(table.getGroupCount() / MIN_SAMPLED_KEYS_PER_PAGE, maxBytes / PAGE_BYTES)
                         : best.pageTable.getGroupCount();
                 BitmapKeySet rejected = candidate;
                 if (candidate.tryAssignPages(table, maxPageCount)) {

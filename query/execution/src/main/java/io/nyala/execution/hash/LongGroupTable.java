@@ -90,7 +90,7 @@ final class LongGroupTable implements GroupTable {
         if (isFrozen) {
             findValues(values, rowCount, groupIds);
         } else {
-            assignValues(values, rowCount, LongRange.of(new LongVector(values, null, rowCount), rowCount), groupIds);
+            assignValues(values, rowCount, keyRange.includeValues(new LongVector(values, null, rowCount)), groupIds);
         }
     }
 

@@ -25,6 +25,18 @@ public record LongRange(long minimum, long maximum) {
         return new LongRange(minimum, maximum);
     }
 
+    /** Returns the union with the range of vector. Unlike a minimum of longs, the test for containment is fast without AVX-512. */
+    public LongRange includeValues(LongVector vector) {
+        long[] values = vector.values();
+        long span = maximum - minimum;
+        long signs = isEmpty() ? -1 : span;
+        for (int row = 0, rowCount = signs < 0 ? 0 : vector.size(); row < rowCount; row++) {
+            long distance = values[row] - minimum;
+            signs |= distance | (span - distance);
+        }
+        return signs < 0 ? union(of(vector, vector.size())) : this;
+    }
+
     public boolean isEmpty() {
         return minimum > maximum;
     }

@@ -209,7 +209,7 @@ final class PackedGroupTable implements OrderedGroupTable {
             if (values != measuredValues[column]) {
                 boolean isDictionary = integerKeys[column] instanceof DictionaryVector;
                 measuredValues[column] = isDictionary ? values : null;
-                ranges[column] = ranges[column].union(LongRange.of(values, values.size()));
+                ranges[column] = ranges[column].includeValues(values);
                 if (mayInternIntegers
                         && isDictionary
                         && interners[column] == null
