@@ -22,5 +22,6 @@ The one that the refusals named most was a witness. Every wide query waits for t
 A delegate answers with the position of a snapshot that passed the fence after the request arrived. A state that contains this position has every earlier acknowledged commit, whichever
 worker supplied it. The coordinator checks stability itself, as before. After an error, such as that of an older release, or after 150 ms, it polls the witnesses.
 
-Delegation costs a second round trip and up to 30 ms, so only a busy cluster should use it. No worker knows the cluster's rate, but its own arrivals are a sample of it: a request is delegated if
-it follows the last one within N/400 s, among N workers. With Poisson arrivals at a total rate R, that leaves R·exp(-R/400) direct rounds a second, at most 147. Clusters below 32 workers never delegate.
+Delegation costs a second round trip and up to 30 ms, so only a busy cluster of at least 32 workers uses it. A witness that gets over 400 polls a second and processor says so in its replies,
+and a delegate does until the cluster's rate is below half of that. **A first version** let each coordinator take its own arrivals as a sample of the cluster's. One fast session then looked like
+a busy cluster, and large machines delegated without need.

@@ -109,6 +109,7 @@ class LostWitnessesTest {
                 storage,
                 ThreadPools.createOnDemandPool("test-apply", 1),
                 backgroundExecutor,
+                1,
                 new SecureRandom(),
                 FenceRule.ALL);
         cluster.startWorker(

@@ -3,6 +3,7 @@ package io.nyala.metadata.worker;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.proto.WitnessReply;
 import io.nyala.rpc.ControlLoop;
 import java.time.Duration;
 import java.util.List;
@@ -21,29 +22,50 @@ final class FenceDelegates {
     private static final int DELEGATE_COUNT = 6;
     private static final Duration ROUND_INTERVAL = Duration.ofMillis(30);
 
-    /** A request is delegated if the time since this worker's last one corresponds to a higher rate of the whole cluster. */
-    private static final long MIN_REQUESTS_PER_SECOND = 400;
+    /** Per processor of a witness. On a tunnelled network, these take about an eighth of it. */
+    private static final double MAX_POLLS_PER_SECOND = 400;
+
+    /** Delegation ends only below this share of MAX_POLLS_PER_SECOND, so that coordinators do not alternate. */
+    private static final double END_RATE_SHARE = 0.5;
+
+    private static final double RATE_WINDOW_SECONDS = 0.5;
 
     private final ControlLoop controlLoop;
-    private long lastRequestNanos;
+    private final double maxPollsPerSecond;
+    private double pollsPerSecond;
+    private long lastPollNanos;
+    private boolean isDelegating;
     private int nextDelegateIndex;
     private long lastRoundNanos;
     private @Nullable CompletableFuture<MetadataSnapshot> nextRoundResult;
 
-    FenceDelegates(ControlLoop controlLoop, String localName) {
+    FenceDelegates(ControlLoop controlLoop, String localName, int processorCount) {
         this.controlLoop = controlLoop;
-        lastRequestNanos = controlLoop.getNanos();
-        lastRoundNanos = lastRequestNanos;
+        maxPollsPerSecond = MAX_POLLS_PER_SECOND * processorCount;
+        lastPollNanos = controlLoop.getNanos();
+        lastRoundNanos = lastPollNanos;
         nextDelegateIndex = localName.hashCode();
     }
 
-    /** Counts a request of this worker, and returns its delegate, or nothing if it should poll the witnesses. */
+    /** Counts a poll that this worker has received, and returns whether its sender should use a delegate next. */
+    boolean recordPoll(boolean isDelegated) {
+        controlLoop.checkInLoop();
+        long intervalNanos = controlLoop.getNanos() - lastPollNanos;
+        lastPollNanos += intervalNanos;
+        pollsPerSecond = pollsPerSecond * Math.exp((double) -intervalNanos / 1e9 / RATE_WINDOW_SECONDS)
+                + 1 / RATE_WINDOW_SECONDS;
+        return pollsPerSecond > maxPollsPerSecond * (isDelegated ? END_RATE_SHARE / DELEGATE_COUNT : 1);
+    }
+
+    /** Only a delegate's reply ends the delegation, since that is what keeps the witnesses from being busy. */
+    void recordReply(WitnessReply reply, boolean isDelegated) {
+        isDelegating = reply.getRequestsDelegation() || (isDelegating && !isDelegated);
+    }
+
+    /** Returns the delegate for a request of this worker, or nothing if it should poll the witnesses. */
     Optional<String> chooseDelegate(MembershipView view, List<String> witnessNames) {
-        long intervalNanos = controlLoop.getNanos() - lastRequestNanos;
-        lastRequestNanos += intervalNanos;
         List<WorkerInfo> workers = view.getWorkers();
-        if (workers.size() < MIN_WORKER_COUNT
-                || intervalNanos > workers.size() * (1_000_000_000 / MIN_REQUESTS_PER_SECOND)) {
+        if (!isDelegating || workers.size() < MIN_WORKER_COUNT) {
             return Optional.empty();
         }
         int rangeSize = workers.size() / DELEGATE_COUNT;

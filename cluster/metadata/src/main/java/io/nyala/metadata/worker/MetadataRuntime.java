@@ -16,5 +16,6 @@ public record MetadataRuntime(
         MetadataStorage storage,
         Executor applyExecutor,
         Executor backgroundExecutor,
+        int processorCount,
         RandomGenerator random,
         Set<FenceRule> rules) {}

@@ -75,7 +75,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         stableStateReader =
                 new StableStateReader(transport, link, runtime.backgroundExecutor(), status.stablePositions);
         delegates = new FenceDelegates(
-                transport.getControlLoop(), transport.getLocalIdentity().name());
+                transport.getControlLoop(), transport.getLocalIdentity().name(), runtime.processorCount());
         for (NodeAddress address : link.listAddresses()) {
             replicaStates.put(address.toString(), RecoveryState.SILENT);
         }
@@ -89,6 +89,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                 MetadataMessages.POLL_DELEGATE,
                 message -> answerPoll(
                         message,
+                        delegates.recordPoll(true),
                         delegates
                                 .joinNextRound(roundStarter)
                                 .thenApply(snapshot -> status.createReply().toBuilder()
@@ -96,7 +97,8 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                                         .build())));
 
         transport.registerHandler(
-                MetadataMessages.POLL_WITNESS, message -> answerPoll(message, status.pollResponder.answerPoll()));
+                MetadataMessages.POLL_WITNESS,
+                message -> answerPoll(message, delegates.recordPoll(false), status.pollResponder.answerPoll()));
         transport.registerHandler(MetadataMessages.POLL_FOR_RECOVERY, message -> {
             status.recordRecoveryAnswer();
             message.respond(addCatalogHash(status.createReply()));
@@ -143,6 +145,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                                 throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, FeatureLevel.FULL_STOP_HINT);
                             }
                             status.stablePositions.recordPosition(reply.getStable());
+                            delegates.recordReply(reply, false);
                             return reply;
                         },
                         transport.getControlLoop());
@@ -236,6 +239,7 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
                     SqlState.CANNOT_CONNECT_NOW, "worker \"" + delegateName + "\" has other catalog addresses");
         }
         status.stablePositions.recordPosition(reply.getStable());
+        delegates.recordReply(reply, true);
         LogPosition position = reply.getPosition();
         return Histories.containsPosition(getState(), position)
                 ? CompletableFuture.completedFuture(position)
@@ -243,24 +247,32 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
     }
 
     /** If the poller lacks a stable version, adds the deltas up to the reply, which saves it a fetch. */
-    private void answerPoll(InboundMessage message, CompletableFuture<WitnessReply> pendingReply) {
+    private void answerPoll(
+            InboundMessage message, boolean requestsDelegation, CompletableFuture<WitnessReply> pendingReply) {
         long pollerVersion = message.parsePayload(UInt64Value.parser()).getValue();
-        message.respondWhenComplete(pendingReply.thenApply(this::addCatalogHash).thenApply(reply -> {
-            long deltaCount =
-                    Math.max(reply.getPosition().getVersion(), reply.getStable().getVersion()) - pollerVersion;
-            // The first delta of any cluster would continue version 0.
-            if (pollerVersion == 0
-                    || reply.getStable().getVersion() <= pollerVersion
-                    || !Histories.containsPosition(getState(), reply.getStable())) {
-                return reply;
-            }
-            return reply.toBuilder()
-                    .setDeltaBaseVersion(pollerVersion)
-                    .addAllDeltas(metadata.getLog().readDeltasAfter(pollerVersion, MAX_REPLY_DELTA_BYTES).stream()
-                            .limit(deltaCount)
-                            .toList())
-                    .build();
-        }));
+        message.respondWhenComplete(pendingReply
+                .thenApply(reply -> addCatalogHash(reply).toBuilder()
+                        .setRequestsDelegation(requestsDelegation)
+                        .build())
+                .thenApply(reply -> {
+                    long deltaCount = Math.max(
+                                    reply.getPosition().getVersion(),
+                                    reply.getStable().getVersion())
+                            - pollerVersion;
+                    // The first delta of any cluster would continue version 0.
+                    if (pollerVersion == 0
+                            || reply.getStable().getVersion() <= pollerVersion
+                            || !Histories.containsPosition(getState(), reply.getStable())) {
+                        return reply;
+                    }
+                    return reply.toBuilder()
+                            .setDeltaBaseVersion(pollerVersion)
+                            .addAllDeltas(
+                                    metadata.getLog().readDeltasAfter(pollerVersion, MAX_REPLY_DELTA_BYTES).stream()
+                                            .limit(deltaCount)
+                                            .toList())
+                            .build();
+                }));
     }
 
     private CompletableFuture<WitnessReply> sendPoll(String workerName, int messageType) {

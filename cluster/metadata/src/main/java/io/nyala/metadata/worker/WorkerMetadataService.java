@@ -122,8 +122,13 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         // Platform threads, since on one processor a virtual thread would wait behind the file work of other modules.
         Executor backgroundExecutor = ThreadPools.createOnDemandPool("metadata-background", BACKGROUND_THREAD_COUNT);
         MetadataStorage storage = new FileMetadataStorage(config.dataDirectory(), backgroundExecutor);
-        MetadataRuntime runtime =
-                new MetadataRuntime(storage, applyExecutor, backgroundExecutor, new SecureRandom(), FenceRule.ALL);
+        MetadataRuntime runtime = new MetadataRuntime(
+                storage,
+                applyExecutor,
+                backgroundExecutor,
+                Runtime.getRuntime().availableProcessors(),
+                new SecureRandom(),
+                FenceRule.ALL);
         return new WorkerMetadataService(
                         config.catalogAddresses(), transport, membership, runtime, config.maxStoredWriteId())
                 .startComponents();

@@ -32,7 +32,7 @@ class CatchUpHeapTest {
                 FileMetadataStorage storage = new FileMetadataStorage(directory, Runnable::run)) {
             LocalMetadata metadata = new LocalMetadata(
                     transport,
-                    new MetadataRuntime(storage, Runnable::run, Runnable::run, new Random(1), FenceRule.ALL),
+                    new MetadataRuntime(storage, Runnable::run, Runnable::run, 1, new Random(1), FenceRule.ALL),
                     new DeletionQueue());
             metadata.addSnapshotListener(snapshot -> publishedVersions.add(snapshot.getVersion()));
             metadata.applyDeltas(

@@ -33,7 +33,7 @@ class PollResponderTest {
         storage = new FileMetadataStorage(directory, Runnable::run);
         metadata = new LocalMetadata(
                 transport,
-                new MetadataRuntime(storage, Runnable::run, Runnable::run, new Random(1), FenceRule.ALL),
+                new MetadataRuntime(storage, Runnable::run, Runnable::run, 1, new Random(1), FenceRule.ALL),
                 new DeletionQueue());
         status = new WitnessStatus(metadata, transport.getControlLoop(), Runnable::run);
         applyChange(new Operation.SetWitnesses(List.of("worker")));

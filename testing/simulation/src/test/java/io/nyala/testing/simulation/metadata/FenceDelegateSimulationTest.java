@@ -14,7 +14,7 @@ class FenceDelegateSimulationTest {
     private static final int SEED_COUNT = Integer.getInteger("nyala.simulation.seeds", 8);
     private static final int WORKER_COUNT = 36;
     private static final int READS_PER_SECOND = 1500;
-    private static final Duration READ_DURATION = Duration.ofSeconds(2);
+    private static final Duration READ_DURATION = Duration.ofSeconds(4);
     private static final Duration FAULT_DURATION = Duration.ofSeconds(20);
 
     @Test
@@ -32,6 +32,24 @@ class FenceDelegateSimulationTest {
                 .allSatisfy(name -> assertThat(
                                 cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_WITNESS))
                         .isLessThan(workload.readCount / 4L * pollBytes));
+    }
+
+    @Test
+    void delegationEndsWithTheHighRate() {
+        MetadataCluster cluster = new MetadataCluster(1, WORKER_COUNT, FenceRule.ALL);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        runReads(cluster, workload);
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        // Two reads each, since a delegate that chooses itself polls the witnesses.
+        for (int index = 0; index < 2; index++) {
+            cluster.getWorkerNames().forEach(workload::startRead);
+            cluster.simulator.runFor(Duration.ofSeconds(1));
+        }
+        long delegatedBytes = sumDelegatedBytes(cluster);
+        scheduleReads(cluster, workload, 200, READ_DURATION);
+        cluster.simulator.runFor(READ_DURATION);
+
+        assertThat(sumDelegatedBytes(cluster)).isPositive().isEqualTo(delegatedBytes);
     }
 
     @Test
@@ -59,13 +77,16 @@ class FenceDelegateSimulationTest {
         MetadataCluster cluster = new MetadataCluster(1, WORKER_COUNT, FenceRule.ALL);
         FenceWorkload workload = new FenceWorkload(cluster);
         List<String> witnessNames = cluster.getService("worker-0").getSnapshot().getWitnessNames();
+        runReads(cluster, new FenceWorkload(cluster));
         cluster.getWorkerNames().stream()
                 .filter(name -> !witnessNames.contains(name))
                 .forEach(name -> cluster.network.getProcess(name).pauseProcess());
         for (int index = 0; index < 10; index++) {
             workload.startRead(witnessNames.getFirst());
         }
-        cluster.simulator.runFor(Duration.ofMillis(250));
+        cluster.simulator.runFor(Duration.ofMillis(100));
+        assertThat(workload.readCount).isZero();
+        cluster.simulator.runFor(Duration.ofMillis(150));
 
         assertThat(workload.readCount).isEqualTo(10);
         assertThat(workload.failedReadCount).isZero();
@@ -84,6 +105,12 @@ class FenceDelegateSimulationTest {
                     .as("pending requests with seed %d", seed)
                     .isZero();
         }
+    }
+
+    private static long sumDelegatedBytes(MetadataCluster cluster) {
+        return cluster.getWorkerNames().stream()
+                .mapToLong(name -> cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_DELEGATE))
+                .sum();
     }
 
     private static void runReads(MetadataCluster cluster, FenceWorkload workload) {

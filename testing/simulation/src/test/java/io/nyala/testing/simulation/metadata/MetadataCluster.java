@@ -85,7 +85,7 @@ final class MetadataCluster {
                             catalog.addresses,
                             process,
                             client,
-                            new MetadataRuntime(getDisk(name), process, process, simulator.getRandom(), rules)));
+                            new MetadataRuntime(getDisk(name), process, process, 1, simulator.getRandom(), rules)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
