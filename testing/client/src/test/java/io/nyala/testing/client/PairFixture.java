@@ -53,10 +53,13 @@ final class PairFixture implements AutoCloseable {
                 WHERE pg_get_userbyid(member) LIKE '@%'"""));
         for (String relation : query("""
                 SELECT nspname || '.' || relname, pg_get_userbyid(relowner), obj_description(c.oid, 'pg_class'),
-                    btrim(relacl::text, '{}')
+                    btrim(relacl::text, '{}'), relkind
                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname LIKE '@%'""")) {
             String name = relation.substring(0, relation.indexOf('|'));
             entries.add(new TreeSet<>(Arrays.asList(relation.split("[|,]", -1))).toString());
+            if (relation.endsWith("|i")) {
+                continue;
+            }
             entries.addAll(query("SHOW CREATE TABLE " + name));
             try {
                 entries.add(name + query("TABLE " + name).stream().sorted().toList());
