@@ -125,8 +125,20 @@ final class FragmentationTest {
                 .containsSubsequence("on source nodes", "Write", "Scan");
     }
 
-    /** @param keyPosition the position of the partition key in the result of sql, or -1 */
+    @Test
+    void spreadsOnePartitionOverSeveralWritersOnlyIfManyNodesSupplyIt() {
+        String sql = "SELECT id, 7 FROM shipments WHERE id % 64 = 0";
+
+        assertThat(explainWrite(sql, 1, 64)).containsSubsequence("output: hash(id)", "on hash nodes", "Write");
+        assertThat(explainWrite(sql, 1, 8)).doesNotContain("hash(id)");
+    }
+
     private static String explainWrite(String sql, int keyPosition) {
+        return explainWrite(sql, keyPosition, 4);
+    }
+
+    /** @param keyPosition the position of the partition key in the result of sql, or -1 */
+    private static String explainWrite(String sql, int keyPosition, int nodeCount) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery source = PlannerFixture.analyzeQuery(sql, allocator);
         List<ScanColumn> columns = IntStream.range(0, source.columns().size())
@@ -136,7 +148,7 @@ final class FragmentationTest {
         Column output = allocator.allocateColumn("files", DataType.BYTEA);
         PlanNode write =
                 new TableWrite(source.root(), 1, columns, source.getColumnNames(), List.of(), List.of(), output);
-        return formatPlan(PlannerFixture.planRoot(write, List.of(output), allocator, 4, Set.of()));
+        return formatPlan(PlannerFixture.planRoot(write, List.of(output), allocator, nodeCount, Set.of()));
     }
 
     @Test

@@ -61,6 +61,9 @@ public final class Fragmenter {
     /** A writer needs this much data per partition before files from several nodes are large enough. */
     private static final double MIN_FILE_BYTES = 64 << 20;
 
+    /** With fewer senders, ShuffleSizing gives a receiver too few bytes for a file. */
+    private static final int MIN_SPREAD_WRITE_NODE_COUNT = 16;
+
     /** The coordinator sorts less than this by itself, which also leaves the scans replaceable by backup scans. */
     private static final double MIN_DISTRIBUTED_SORT_BYTES = 8 << 20;
 
@@ -421,7 +424,21 @@ public final class Fragmenter {
         if (input.isOnCoordinator() && !isSmall(estimate.getTotalBytes(), input) && partitionCount > 1) {
             return builder.shuffleRows(input, estimate, keys);
         }
-        return hasLargeFiles ? input : groupRows(input, estimate, keys);
+        boolean needsSeveralWriters = partitionCount <= 1
+                && input.getNodeCount() >= MIN_SPREAD_WRITE_NODE_COUNT
+                && write.sortColumnIds().isEmpty()
+                && !SystemColumns.isSystemColumn(write.columns().getLast());
+        // A column with many values spreads the rows of one partition over all receivers, whose number follows the
+        // size.
+        List<Column> hashColumns = write.columns().stream()
+                .map(ScanColumn::column)
+                .filter(column -> needsSeveralWriters && column.type().kind().isInteger())
+                .map(List::of)
+                .filter(columns ->
+                        estimate.columns().estimateGroupCount(columns, estimate.rowCount()) >= MIN_VALUES_PER_NODE)
+                .findFirst()
+                .orElse(keys);
+        return hasLargeFiles ? input : groupRows(input, estimate, hashColumns);
     }
 
     /** Whether write makes one file per scanned file, and the rows of input are still on the node that scanned them. */
