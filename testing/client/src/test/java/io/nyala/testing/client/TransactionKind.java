@@ -15,6 +15,8 @@ enum TransactionKind {
     UPSERT(
             "SET LOCAL deletion_vectors = always; INSERT INTO @a.k VALUES (1, 5), (3, 5) ON CONFLICT (id) DO UPDATE SET w = k.w + 5",
             Change.Deletion.class),
+    INSERT_UNDER_SEQUENCE(
+            Sql.SET_SEQUENCE + "INSERT INTO @a.t (id, w, day) VALUES (6, 60, 1)", Change.RecordSequence.class),
     ADD_PRIMARY_KEY("ALTER TABLE @a.t ADD PRIMARY KEY (w, day)", Change.SetPrimaryKey.class),
     TRUNCATE(Sql.AS_OWNER + "TRUNCATE @a.t", Change.DropPartitions.class),
     DROP_ABSENT_PARTITION("ALTER TABLE @a.t DROP PARTITION (day = 2)", Change.DropPartitions.class),
@@ -111,7 +113,8 @@ enum TransactionKind {
         this.changeClass = changeClass;
     }
 
-    private static final class Sql {
+    static final class Sql {
+        static final String SET_SEQUENCE = "SET LOCAL producer_id = '@'; SET LOCAL producer_sequence = 1; ";
         static final String AS_OWNER = "SET LOCAL ROLE @owner; ";
         static final String COPY_TABLE = "CREATE TABLE @a.t_new PARTITIONED BY (day) AS SELECT * FROM @a.t; ";
         static final String COPY_COLUMN =

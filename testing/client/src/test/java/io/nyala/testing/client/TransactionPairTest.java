@@ -32,6 +32,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,9 +45,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
-/** Runs each TransactionKind beside every other, beside compaction, and twice under one label. */
+/** Runs each TransactionKind beside every other, beside compaction, and twice under one label or sequence number. */
 @Timeout(900)
 class TransactionPairTest {
     private static final int THREAD_COUNT = 8;
@@ -150,7 +152,6 @@ class TransactionPairTest {
                 Change.VerifyReplicas.class,
                 Change.RecordTime.class,
                 Change.RecordLabel.class,
-                Change.RecordSequence.class,
                 Change.LockFiles.class,
                 Change.QueueLock.class,
                 Change.AwaitLock.class,
@@ -220,11 +221,15 @@ class TransactionPairTest {
         }
     }
 
-    @Test
-    void transactionThatIsRepeatedUnderItsLabelChangesNothing() throws InterruptedException {
-        assertThat(findViolations(List.of(TransactionKind.values()), (sessions, kind, violations) -> {
+    @ParameterizedTest
+    @ValueSource(strings = {"SET LOCAL load_label = '@'; ", TransactionKind.Sql.SET_SEQUENCE})
+    void transactionThatIsRepeatedUnderItsLabelOrSequenceChangesNothing(String settings) throws InterruptedException {
+        // A label excludes a sequence number.
+        List<TransactionKind> kinds =
+                List.copyOf(EnumSet.complementOf(EnumSet.of(TransactionKind.INSERT_UNDER_SEQUENCE)));
+        assertThat(findViolations(kinds, (sessions, kind, violations) -> {
                     try (PairFixture fixture = new PairFixture(sessions.second())) {
-                        String sql = "SET LOCAL load_label = '@'; " + kind.sql;
+                        String sql = settings + kind.sql;
                         assertThat(fixture.trySql(sessions.first(), sql)).isEqualTo(SUCCESS);
                         for (List<String> reversals : List.of(List.of(REVERSALS.getLast()), REVERSALS)) {
                             for (String reversal : reversals) {
