@@ -92,9 +92,9 @@ public final class RefillCommand implements Callable<Integer> {
                 runQueries(phase, emulator, () -> System.nanoTime() - endNanos > 0);
             }
             FileTrees.deleteTree(root.resolve("cluster/data").resolve(target.name()));
-            cluster.runCommand("start-node", List.of(target.name()));
             try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-                Future<String> refill = executor.submit(() -> measureRefill(cluster, Files.size(samplePath)));
+                Future<String> refill =
+                        executor.submit(() -> measureRefill(cluster, target.name(), Files.size(samplePath)));
                 runQueries("During the refill", emulator, refill::isDone);
                 System.out.println(refill.get());
             }
@@ -106,8 +106,9 @@ public final class RefillCommand implements Callable<Integer> {
         return 0;
     }
 
-    private String measureRefill(BenchmarkCluster cluster, long fileBytes) throws Exception {
+    private String measureRefill(BenchmarkCluster cluster, String targetName, long fileBytes) throws Exception {
         long startNanos = System.nanoTime();
+        cluster.runCommand("start-node", List.of(targetName));
         BenchmarkCluster.Worker target = cluster.listWorkers().getLast();
         String sql = "SELECT sum(replica_count) >= %d FROM system.disks WHERE node_name = '%s'"
                 .formatted(fileCount, target.name());
@@ -118,8 +119,8 @@ public final class RefillCommand implements Callable<Integer> {
         }
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         double byteCount = (double) (fileCount * fileBytes);
-        return "Refill of %.1f GB: %.1f s, %.0f MB/s; processor time of the receiver since its start: %.1f s"
-                .formatted(byteCount / 1e9, elapsedSeconds, byteCount / elapsedSeconds / 1e6, target.getCpuSeconds());
+        return "Start and refill of %.1f GB: %.1f s, %.0f MB/s"
+                .formatted(byteCount / 1e9, elapsedSeconds, byteCount / elapsedSeconds / 1e6);
     }
 
     /** Every phase has the same queries and Poisson arrivals. A latency counts from the arrival. */
