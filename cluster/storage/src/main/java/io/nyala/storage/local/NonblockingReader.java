@@ -23,6 +23,9 @@ final class NonblockingReader implements RangeReader {
     /** Reading a gap of this size costs less than a second request, even on an SSD. */
     private static final int MAX_GAP_BYTES = 64 * 1024;
 
+    /** Even a nonblocking read that misses starts the kernel's read-ahead. For a smaller file, that is not worth a system call. */
+    private static final int MIN_SELECTIVE_BYTES = 1 << 20;
+
     private final SharedDescriptor descriptor;
     private final DiskQueue queue;
     private final ReadAccount account;
@@ -37,6 +40,9 @@ final class NonblockingReader implements RangeReader {
         this.account = account;
         descriptor = new SharedDescriptor(descriptorNumber);
         sizeBytes = LinuxFiles.getSizeBytes(descriptorNumber);
+        if (sizeBytes > MIN_SELECTIVE_BYTES) {
+            LinuxFiles.disableReadAhead(descriptorNumber);
+        }
     }
 
     /** Returns null if the file cannot be opened, or, unless mayBlock, not without waiting for the disk. */
@@ -73,7 +79,6 @@ final class NonblockingReader implements RangeReader {
     /** A small file is read whole, since that is one disk operation too. */
     @Override
     public CompletableFuture<?> readRanges(List<ByteRange> ranges) {
-        LinuxFiles.disableReadAhead(descriptor.number);
         List<CompletableFuture<?>> futures = new ArrayList<>();
         for (ByteRange range :
                 isSmall() ? List.of(new ByteRange(0, sizeBytes)) : ByteRange.mergeRanges(ranges, MAX_GAP_BYTES)) {
