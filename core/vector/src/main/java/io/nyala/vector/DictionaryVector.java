@@ -50,4 +50,17 @@ public record DictionaryVector(FlatVector dictionary, int[] ids, int size) imple
         }
         return dictionary.gatherRows(usedIds, usedCount);
     }
+
+    /** Returns the used entries whose elements of isKnown are false, and sets those. */
+    public FlatVector selectNewEntries(boolean[] isKnown) {
+        int[] newIds = new int[Math.min(size, dictionary.size())];
+        int newCount = 0;
+        for (int row = 0; row < size; row++) {
+            if (!isKnown[ids[row]]) {
+                isKnown[ids[row]] = true;
+                newIds[newCount++] = ids[row];
+            }
+        }
+        return dictionary.gatherRows(newIds, newCount);
+    }
 }

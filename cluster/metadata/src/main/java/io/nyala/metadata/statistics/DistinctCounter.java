@@ -3,7 +3,6 @@ package io.nyala.metadata.statistics;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import org.apache.datasketches.common.Util;
-import org.apache.datasketches.hash.MurmurHash3FFM;
 import org.apache.datasketches.hll.HllSketch;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +17,7 @@ final class DistinctCounter {
     private static final int MIN_BUCKET_MODE_COUNT = BUCKET_COUNT / 4;
 
     private static final int MAX_RECENT_COUNT = 4096;
+    private static final long SEED_AND_LENGTH = Util.DEFAULT_UPDATE_SEED ^ Long.BYTES;
 
     private final HllSketch sketch = new HllSketch(ColumnSketch.LOG_BUCKET_COUNT);
 
@@ -26,6 +26,9 @@ final class DistinctCounter {
 
     /** Lower bounds of the sketch's buckets. */
     private byte @Nullable [] ranks;
+
+    private long[] firstHashes = new long[0];
+    private long[] secondHashes = new long[0];
 
     void addValues(long[] values, boolean @Nullable [] nulls, int valueCount) {
         if (ranks == null && recentEntries.length < Math.min(valueCount, MAX_RECENT_COUNT)) {
@@ -49,15 +52,36 @@ final class DistinctCounter {
 
     private void raiseBuckets(
             long[] values, boolean @Nullable [] nulls, int firstIndex, int valueCount, byte[] knownRanks) {
-        long[] hash = new long[2];
+        hashValues(values, valueCount);
         for (int index = firstIndex; index < valueCount; index++) {
-            MurmurHash3FFM.hash(values[index], Util.DEFAULT_UPDATE_SEED, hash);
-            int bucket = (int) hash[0] & (BUCKET_COUNT - 1);
-            int rank = Long.numberOfLeadingZeros(hash[1]) + 1;
+            long hash = firstHashes[index] + secondHashes[index];
+            int bucket = (int) hash & (BUCKET_COUNT - 1);
+            int rank = Long.numberOfLeadingZeros(hash + secondHashes[index]) + 1;
             if (rank > knownRanks[bucket] && (nulls == null || !nulls[index])) {
                 knownRanks[bucket] = (byte) rank;
                 sketch.update(values[index]);
             }
+        }
+    }
+
+    /** Computes both halves of the sketch's MurmurHash3_x64_128 up to its last two additions, in loops that the compiler vectorizes. */
+    private void hashValues(long[] values, int valueCount) {
+        if (firstHashes.length < valueCount) {
+            firstHashes = new long[valueCount];
+            secondHashes = new long[valueCount];
+        }
+        long[] first = firstHashes;
+        for (int index = 0; index < valueCount; index++) {
+            first[index] =
+                    Long.rotateLeft(values[index] * 0x87c37b91114253d5L, 31) * 0x4cf5ad432745937fL ^ SEED_AND_LENGTH;
+        }
+        finalizeHashes(first, 2 * SEED_AND_LENGTH, secondHashes, valueCount);
+        finalizeHashes(first, SEED_AND_LENGTH, first, valueCount);
+    }
+
+    private static void finalizeHashes(long[] states, long addend, long[] hashes, int valueCount) {
+        for (int index = 0; index < valueCount; index++) {
+            hashes[index] = HashCommon.murmurHash3(states[index] + addend);
         }
     }
 

@@ -40,10 +40,10 @@ public final class StatisticsCollector {
         addVector(columnIndex, vector, vector.toFlat());
     }
 
-    /** @param values has each value of vector, NULL included, at least once, and no other */
+    /** @param values has each value of vector, NULL included, that no earlier vector had, and none that vector lacks */
     public void addVector(int columnIndex, Vector vector, FlatVector values) {
         ColumnCollector collector = collectors.get(columnIndex);
-        collector.countRows(vector, values.nulls() != null);
+        collector.countRows(vector, values.nulls() != null || collector.nullCount > 0);
         collector.addValues(values, null);
     }
 
@@ -137,9 +137,17 @@ public final class StatisticsCollector {
         private long[] hashRows(FlatVector vector) {
             long[] hashes = new long[vector.size()];
             boolean[] nulls = vector.nulls();
-            for (int row = 0; row < hashes.length; row++) {
-                if (nulls == null || !nulls[row]) {
-                    hashes[row] = hashRow(vector, row);
+            switch (vector) {
+                case DoubleVector doubles -> hashDoubles(doubles.values(), hashes);
+                case BytesVector bytes -> hashStrings(bytes, hashes);
+                default -> {
+                    for (int row = 0; row < hashes.length; row++) {
+                        if (nulls == null || !nulls[row]) {
+                            hashes[row] = vector instanceof NestedVector
+                                    ? NestedValues.hashRow(vector, row)
+                                    : Values.hashValue(vector.getValue(column.type(), row));
+                        }
+                    }
                 }
             }
             return hashes;
@@ -170,24 +178,27 @@ public final class StatisticsCollector {
             return new ColumnSketch(rowCount, nullCount, minimum, maximum, sketch.encodeSketch());
         }
 
-        private long hashRow(FlatVector vector, int row) {
-            if (vector instanceof DoubleVector doubles) {
-                return Double.doubleToLongBits(doubles.values()[row]);
-            } else if (vector instanceof BytesVector bytes) {
+        private static void hashDoubles(double[] values, long[] hashes) {
+            for (int row = 0; row < hashes.length; row++) {
+                hashes[row] = Double.doubleToLongBits(values[row]);
+            }
+        }
+
+        private static void hashStrings(BytesVector vector, long[] hashes) {
+            byte[] data = vector.data();
+            boolean[] nulls = vector.nulls();
+            for (int row = 0; row < hashes.length; row++) {
                 long hash = 0;
-                int end = bytes.starts()[row] + bytes.lengths()[row];
-                int index = bytes.starts()[row];
+                int index = vector.starts()[row];
+                int end = nulls != null && nulls[row] ? index : index + vector.lengths()[row];
                 for (; index <= end - Long.BYTES; index += Long.BYTES) {
-                    hash = HashCommon.mix(hash + 1 + (long) WORDS.get(bytes.data(), index));
+                    hash = HashCommon.mix(hash + 1 + (long) WORDS.get(data, index));
                 }
                 for (; index < end; index++) {
-                    hash = hash * 1_000_003 + bytes.data()[index];
+                    hash = hash * 1_000_003 + data[index];
                 }
-                return hash;
+                hashes[row] = hash;
             }
-            return vector instanceof NestedVector
-                    ? NestedValues.hashRow(vector, row)
-                    : Values.hashValue(vector.getValue(column.type(), row));
         }
     }
 }

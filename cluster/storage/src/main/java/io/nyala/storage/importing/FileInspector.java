@@ -106,7 +106,7 @@ final class FileInspector {
                 footer.origin());
     }
 
-    /** @param consumer receives each vector, and its values with fewer repetitions */
+    /** @param consumer receives each vector, and at least those of its values that no earlier one of the chunk had */
     private void readColumn(Column column, FileColumn.Supported source, BiConsumer<Vector, FlatVector> consumer) {
         ColumnMatcher.checkJsonbWriter(column, source, footer);
         WriterZone zone = findWriterZone(column, source);
@@ -125,10 +125,17 @@ final class FileInspector {
         for (RowGroup rowGroup : footer.rowGroups()) {
             BoundsVerifier verifier = new BoundsVerifier(reader, column.type(), input, rowGroup);
             BatchFileReader batches = new BatchFileReader(input, List.of(rowGroup), List.of(reader));
+            FlatVector dictionary = null;
+            boolean[] isKnownEntry = new boolean[0];
             for (Batch batch = batches.readBatch(); batch != null; batch = batches.readBatch()) {
                 Vector vector = batch.getColumn(0);
-                FlatVector values =
-                        vector instanceof DictionaryVector encoded ? encoded.selectUsedEntries() : vector.toFlat();
+                if (vector instanceof DictionaryVector encoded && encoded.dictionary() != dictionary) {
+                    dictionary = encoded.dictionary();
+                    isKnownEntry = new boolean[dictionary.size()];
+                }
+                FlatVector values = vector instanceof DictionaryVector encoded
+                        ? encoded.selectNewEntries(isKnownEntry)
+                        : vector.toFlat();
                 ValueValidator.validateValues(column, values);
                 if (!verifier.verifyRows(vector, values)) {
                     throw new NyalaException(

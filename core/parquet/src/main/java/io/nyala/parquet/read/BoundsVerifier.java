@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.vector.BytesVector;
+import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.Extremes;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
@@ -53,15 +54,18 @@ public final class BoundsVerifier {
         return verifyRows(vector, vector);
     }
 
-    /** @param values has each value of vector, NULL included, at least once, and no other */
+    /** @param values has each value of vector, NULL included, that no earlier vector had, and none that vector lacks */
     public boolean verifyRows(Vector vector, FlatVector values) {
         boolean isValid = hasValidOffsets && bloomFilterTest.test(values);
         FlatVector rows = null;
         for (int firstRow = 0; firstRow < vector.size(); ) {
             ValueBounds.OfPage page = pages.get(pageIndex);
             int endRow = Math.min(page.endRow() - nextRow, vector.size());
-            if (endRow - firstRow == vector.size()) {
+            if (pages.size() == 1) {
                 isValid &= containsRows(page.bounds(), values, 0, values.size());
+            } else if (endRow - firstRow == vector.size() && vector instanceof DictionaryVector encoded) {
+                FlatVector entries = encoded.selectUsedEntries();
+                isValid &= containsRows(page.bounds(), entries, 0, entries.size());
             } else if (firstRow < endRow) {
                 rows = rows == null ? vector.toFlat() : rows;
                 isValid &= containsRows(page.bounds(), rows, firstRow, endRow);
