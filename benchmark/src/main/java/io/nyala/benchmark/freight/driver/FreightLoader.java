@@ -34,7 +34,7 @@ public final class FreightLoader {
     private static final int SESSION_COUNT = 64;
     private static final int MAX_ATTEMPT_COUNT = 5;
     /** On one machine the import trees of all cold tables would take 6 million directories, so they go in groups. */
-    private static final int TABLES_PER_GROUP = 200;
+    private static final int FIRST_GROUP_TABLE_COUNT = 200;
 
     private FreightLoader() {}
 
@@ -80,10 +80,14 @@ public final class FreightLoader {
                 .boxed()
                 .collect(Collectors.toMap(index -> index, importDirectories::get));
         FileGenerator generator = new FileGenerator(urls.size(), directories, stagingDirectory, copyDirectory);
-        for (List<TableSpec> tables : listTables(data).stream()
+        List<TableSpec> missingTables = listTables(data).stream()
                 .filter(table -> !loadedNames.contains(table.name()))
-                .gather(java.util.stream.Gatherers.windowFixed(TABLES_PER_GROUP))
-                .toList()) {
+                .toList();
+        for (int startIndex = 0; startIndex < missingTables.size(); ) {
+            // Table n has about 1/n of the files of the first, so these groups have similar numbers of files.
+            List<TableSpec> tables = missingTables.subList(
+                    startIndex, Math.min(missingTables.size(), Math.max(FIRST_GROUP_TABLE_COUNT, 3 * startIndex)));
+            startIndex += tables.size();
             long startNanos = System.nanoTime();
             deleteImportTrees(importDirectories, tables);
             generator.generateTables(tables);
