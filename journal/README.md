@@ -43,6 +43,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Deletion vectors](deletion-vectors.md)
 - [Primary keys and upserts](primary-keys.md)
 - [Streaming appends](streaming-appends.md)
+- [Reads beside frequent commits](reads-beside-commits.md)
 
 ## Files and disks
 

@@ -65,3 +65,9 @@ against 0.83 for the gather and 0.47 for one copy, and was left out.
 
 - Every node encodes a manifest again when one of its entries changes, so a statement that touches a few files in each of hundreds of manifests is expensive for all workers. This was not measured.
 - A merge that holds locks still runs at the priority of maintenance.
+
+## Single bitmaps
+
+Vectors are cumulative, and a statement packs them into files of 256 KiB. After a minute of 5,000 upserts a second they take about 700 KB, which each of 250 workers would download every second, from a few holders,
+for the bitmaps of its own few files (computed, not measured). A worker now asks a holder for its first 12 bitmaps of a file of 16 KiB or more. The holder verifies the whole file, since bitmaps have no checksums of their own.
+Any error, or 100 ms without an answer, leads to the download of the whole file, which already handles failed holders. Smaller files would need no new message, but multiply the fsyncs of each statement.

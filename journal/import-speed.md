@@ -45,3 +45,17 @@ of hard links are kept instead of 256. `readAttributesIfExists` would save the e
 
 A worker on its own ext4 image was stopped at each creating, writing, syncing, renaming and deleting call of a `MOVE` of two files and of its cleanup, by a kill or a power loss, with a commit or a rollback.
 In all 96 cases either the rows were in the table and the sources gone, or the sources were back unchanged and could be imported.
+
+## Thousands of tables
+
+250 workers took 398 and 522 s to import 12,000 tables. 67% of their time went into listing the import directory itself, which each import did on each worker to find other clusters' staged sources, and again
+for commit markers if the worker lacked the tree. `HiddenEntries` now keeps those entries until the directory's change time differs. The commits were not the cost, so tables still commit one by one.
+
+Eight workers on four shared cores, tables of four partitions, one run each:
+
+| | Trees in the import directory | Tables/s | Workers' processor time per table, ms |
+|---|--:|--:|--:|
+| Before | 3,000 | 45 | 74 |
+| After | 12,000 | 58 | 55 |
+
+The remaining profile is flat. Per table and worker: five fsyncs for the staging directory, and its listing. Per file: an fsync and a hash, the link, and six lookups of table formats for its directory.

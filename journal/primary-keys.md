@@ -57,6 +57,9 @@ The mean is 60,033 rows/s. The searched partitions grew from 3 to 10 million row
 At a fixed 20,000 rows/s, in statements of 10,000, a second run of 10 minutes had a median of 0.28 to 0.35 s per minute and a maximum of 1.18 s, counted from when a statement was due.
 The table had 59 to 218 data files, and the query took 52 to 69 ms, at a load average of 88 to 149.
 
+On commit `68452ec4`, with 80% of the keys among the first 6 million, the same rate had medians of 0.15 to 0.30 s, 58 to 222 files, queries of 33 to 107 ms, and exact totals. In the first six minutes, at a load average of 40,
+the maximum was 1.9 s, during a compilation on the same cores. At 119 to 142, 8 statements took 2 to 2.6 s.
+
 One insert of a random key into an unsorted partition of 30 million rows took 0.17 to 0.35 s.
 
 120 pgbench sessions, single rows into one partition, 12 or 15 s, at a load average of 30 to 50:

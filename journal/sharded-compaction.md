@@ -53,7 +53,16 @@ The planner alone, in thread processor time: 100,000 partitions of one small fil
 
 A round with a mergeable partition still compares the stored hash of each of the worker's candidates in that table.
 
+## One busy partition
+
+At 250,000 rows/s into one partition, its owner would download and encode every row and send three copies: by the fleet's cost per byte, more than its core. So write ids are cut into windows of 128.
+If 16 writes of a window give a partition a file that is no longer small, the window belongs to shard (partition hash + window) mod 16, and the partition's owner skips its files. Both derive that from
+the last manifests, without a message. Windows of 64 would qualify for at most three busy partitions, and windows of 256 occupy a worker for seconds. The gain was not measured by itself.
+
+Beside one `MERGE` a second, the fleet's dashboards used 17 workers instead of 10, and the slowest queries 71: up to 63 small files per day lay on different workers. From 32 workers on, 16 writes now start a merge. With 8, writes to many
+partitions could cause twice as many merges as commits. Placing a writer's small files on the same three workers was rejected, because every lookup of files that an index does not cover yet would go there.
+
 ## Not done
 
-- One thread per worker runs all early merges, which bounds the rate for one partition. That bound was not measured, and nothing was run on a fleet.
+- One thread per worker runs all early merges, so 16 threads bound the rate for one table. That bound was not measured.
 - Writes that are spread over many partitions leave up to 63 files in each until a round merges them.
