@@ -44,6 +44,9 @@ final class ClickHouse implements AutoCloseable {
     private static final Pattern PERCENTILE =
             Pattern.compile("percentile_cont\\(([\\d.]+)\\) WITHIN GROUP \\(ORDER BY (\\w+)\\)");
 
+    private static final Pattern JSON_PATH = Pattern.compile("(\\w+)::json((?: -> '\\w+')* ->> '\\w+')");
+    private static final Pattern SHIFT = Pattern.compile("\\b(lag|lead)\\((\\w+)");
+
     private final SymbolLookup library;
     private final MemorySegment connectionPointer;
     private final Connection duckDb;
@@ -69,6 +72,8 @@ final class ClickHouse implements AutoCloseable {
         executeSql(SETTINGS
                 + ", max_memory_usage = %d, max_threads = %d"
                         .formatted(MEMORY_BYTES_PER_THREAD * threadCount, threadCount));
+        executeSql("CREATE FUNCTION string_to_array AS (text, separator) -> splitByString(separator, assumeNotNull(text))");
+        executeSql("CREATE FUNCTION split_part AS (text, separator, n) -> string_to_array(text, separator)[n]");
         for (TableDefinition table : data.suite().listTables()) {
             executeSql("CREATE VIEW %s AS SELECT * FROM file(%s, Parquet)"
                     .formatted(
@@ -79,7 +84,7 @@ final class ClickHouse implements AutoCloseable {
 
     QueryAnswer fetchAnswer(String sql) throws SQLException {
         List<Integer> columnTypes = getColumnTypes(sql);
-        byte[] json = executeSql(PERCENTILE.matcher(sql).replaceAll("quantileExactInclusive($1)($2)"));
+        byte[] json = executeSql(translateSql(sql));
         List<List<Object>> rows = JsonMapper.shared()
                 .readerFor(Map.class)
                 .<Map<String, List<List<Object>>>>readValue(json)
@@ -95,6 +100,12 @@ final class ClickHouse implements AutoCloseable {
     @Override
     public void close() {
         callFunction("chdb_close_conn", FunctionDescriptor.ofVoid(ADDRESS), connectionPointer);
+    }
+
+    private static String translateSql(String sql) {
+        String translated = PERCENTILE.matcher(sql).replaceAll("quantileExactInclusive($1)($2)");
+        translated = JSON_PATH.matcher(translated).replaceAll(match -> "JSONExtractString($1" + match.group(2).replaceAll(" ->>?", ",") + ")");
+        return SHIFT.matcher(translated).replaceAll("$1(toNullable($2)");
     }
 
     /** ClickHouse returns a boolean as a number, and a timestamp that is truncated to a week or more as a date. */

@@ -1,5 +1,6 @@
 package io.nyala.function.evaluator;
 
+import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.datetime.DateField;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
@@ -41,8 +42,12 @@ final class CallFusion {
         return call.name().equals("round") && call.type().equals(DataType.NUMERIC) ? fuseRounding(call) : call;
     }
 
-    /** Returns the comparison of a difference of timestamps with a constant as one of seconds, or null for any other comparison. */
+    /** Returns an equivalent comparison that avoids the exact quotient or the interval that left computes, or null. */
     static @Nullable Comparison fuseComparison(ComparisonOperator operator, Expression left, Expression right) {
+        if (left instanceof Call quotient && quotient.name().equals("/") && quotient.type().equals(DataType.NUMERIC) && !ComparisonKernels.isNullSafe(operator)) {
+            List<Expression> arguments = List.of(quotient.arguments().get(0), quotient.arguments().get(1), right);
+            return new Comparison(operator, new Call("$compare_quotient", arguments, DataType.INTEGER), new Literal(0L, DataType.INTEGER));
+        }
         if (!isTimestampDifference(left)
                 || !(right instanceof Literal(Interval interval, var _))
                 || Math.abs(interval.approximateDays()) > MAX_COMPARED_DAYS) {

@@ -1,5 +1,6 @@
 package io.nyala.function.library.number;
 
+import io.nyala.function.kernel.QuotientComparison;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.CoercionContext;
@@ -138,6 +139,10 @@ public final class ArithmeticFunctions {
                 .markInternal()
                 .bindKernel(site ->
                         DecimalKernels.bindDivision(site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2)))));
+        FUNCTIONS
+                .declareStable("$compare_quotient(numeric, numeric, numeric) int4", "The sign of first / second - third.")
+                .markInternal()
+                .bindKernel(QuotientComparison::new);
         FUNCTIONS
                 .declareStable("% mod(numeric, numeric) numeric", "Remainder, with the sign of the dividend.")
                 .rewriteCall(ArithmeticFunctions::buildRemainder)
