@@ -13,4 +13,5 @@ SELECT round(amount / fee, 0)::text, count(*) FROM charges GROUP BY round(amount
 SELECT count(*), sum(b.id) FROM charges a JOIN charges b ON a.amount / a.fee = b.amount / 3 / b.fee;
 SELECT sum((amount - mean) / deviation)::text FROM (SELECT amount, avg(amount) OVER w AS mean, stddev(amount) OVER w AS deviation FROM charges WINDOW w AS (PARTITION BY account)) s;
 SELECT id, rank() OVER (ORDER BY amount / fee) AS ratio_rank FROM charges ORDER BY fee / seconds, id;
+SELECT floor(seconds / 60.0)::text, stddev(amount)::text, count(*) FILTER (WHERE amount / fee >= amount / seconds OR seconds / 8.0 = 12.5 OR huge / fee < 3) FROM charges GROUP BY floor(seconds / 60.0);
 DROP TABLE charges;

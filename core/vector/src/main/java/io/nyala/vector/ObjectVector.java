@@ -151,12 +151,30 @@ public final class ObjectVector implements FlatVector {
         return byteCount;
     }
 
-    int compareRows(int row, ObjectVector other, int otherRow) {
+    /** Returns Values.hashValue of the entry at row. */
+    public long hashRow(int row) {
+        UnboxedDecimals decimals = entries.decimals;
+        if (decimals == null || decimals.high()[row] != decimals.low()[row] >> 63) {
+            return Values.hashValue(values()[row]);
+        }
+        long unscaled = decimals.low()[row];
+        int scale = unscaled == 0 ? 0 : decimals.scales()[row];
+        for (; unscaled != 0 && unscaled % 10 == 0; scale--) {
+            unscaled /= 10;
+        }
+        return BigDecimal.valueOf(unscaled, scale).hashCode();
+    }
+
+    /** Has the contract of Values.compareRows. */
+    public int compareRows(int row, ObjectVector other, int otherRow) {
         UnboxedDecimals left = entries.decimals;
         UnboxedDecimals right = other.entries.decimals;
         if (left == null || right == null || left.scales()[row] != right.scales()[otherRow]) {
             Object value = values()[row];
             Object otherValue = other.values()[otherRow];
+            if (value instanceof BigDecimal number && otherValue instanceof BigDecimal otherNumber) {
+                return number.compareTo(otherNumber);
+            }
             return value instanceof Interval interval && otherValue instanceof Interval otherInterval
                     ? interval.compareTo(otherInterval)
                     : Values.compareValues(value, otherValue);

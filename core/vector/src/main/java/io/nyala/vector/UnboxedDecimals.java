@@ -19,7 +19,7 @@ public record UnboxedDecimals(long[] low, long[] high, byte[] scales) {
     }
 
     /** Returns null if one of the first valueCount values is not a numeric, or exceeds MAX_SCALE or MAX_BIT_COUNT. A null becomes 0. */
-    static @Nullable UnboxedDecimals unboxValues(Object[] values, int valueCount) {
+    public static @Nullable UnboxedDecimals unboxValues(Object[] values, int valueCount) {
         UnboxedDecimals result = new UnboxedDecimals(valueCount);
         for (int row = 0; row < valueCount; row++) {
             if (values[row] != null && !(values[row] instanceof BigDecimal value && result.trySetValue(row, value))) {

@@ -59,6 +59,13 @@ final class JoinPlanningTest {
     }
 
     @Test
+    void joinsTheTotalsOfFewLargePartitions() {
+        assertThat(explainQuery("SELECT id, avg(weight) OVER (), max(weight) OVER (PARTITION BY depot_id) FROM shipments")).doesNotContain("Window");
+        assertThat(explainQuery("SELECT max(weight) OVER (PARTITION BY id) FROM shipments")).contains("Window");
+        assertThat(explainQuery("SELECT max(weight) OVER () FROM shipments WHERE random() < 0.9")).contains("Window");
+    }
+
+    @Test
     void ordersAChainOf64TablesWithoutCrossProducts() {
         List<Integer> order = new ArrayList<>(IntStream.range(0, 64).boxed().toList());
         Collections.shuffle(order, new Random(1));

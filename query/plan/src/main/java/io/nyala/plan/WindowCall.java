@@ -1,5 +1,8 @@
 package io.nyala.plan;
 
+import io.nyala.function.FunctionKind;
+import java.util.Optional;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
@@ -30,6 +33,22 @@ public record WindowCall(
             new Bound(BoundKind.CURRENT_ROW, null),
             Exclusion.NO_OTHERS,
             null);
+
+    /** Whether each call of window aggregates its whole partition. */
+    public static boolean arePartitionTotals(PlanNode.Window window) {
+        return window.orderBy().isEmpty() && window.calls().stream().allMatch(WindowCall::aggregatesAllPeers);
+    }
+
+    private boolean aggregatesAllPeers() {
+        boolean countsPeers = frame.unit() != FrameUnit.ROWS;
+        BoundKind start = frame.start().kind();
+        BoundKind end = frame.end().kind();
+        return FunctionRegistry.findKind(name).equals(Optional.of(FunctionKind.AGGREGATE))
+                && filter == null
+                && frame.exclusion() == Exclusion.NO_OTHERS
+                && (start == BoundKind.UNBOUNDED_PRECEDING || (countsPeers && start == BoundKind.CURRENT_ROW))
+                && (end == BoundKind.UNBOUNDED_FOLLOWING || (countsPeers && end == BoundKind.CURRENT_ROW));
+    }
 
     /** Returns a call of a function without arguments that ignores the frame, such as row_number or rank. */
     public static WindowCall createRanking(String name, Column output) {

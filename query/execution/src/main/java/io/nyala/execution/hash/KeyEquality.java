@@ -156,8 +156,7 @@ public final class KeyEquality {
             case Int128Vector vector ->
                 vector.low()[leftRow] == ((Int128Vector) right).low()[rightRow]
                         && vector.getHigh(leftRow) == ((Int128Vector) right).getHigh(rightRow);
-            case ObjectVector vector ->
-                Values.compareValues(vector.values()[leftRow], ((ObjectVector) right).values()[rightRow]) == 0;
+            case ObjectVector vector -> vector.compareRows(leftRow, (ObjectVector) right, rightRow) == 0;
             case NestedVector _ -> Values.compareRows(left, leftRow, right, rightRow) == 0;
             case LongVector _ ->
                 throw new IllegalArgumentException("a LongVector is compared with " + right.getClass());

@@ -159,7 +159,7 @@ public final class KeyHasher {
                 Arrays.setAll(
                         words,
                         row -> vector.low()[row] + (vector.getHigh(row) - (vector.low()[row] >> 63)) * MULTIPLIER);
-            case ObjectVector vector -> Arrays.setAll(words, row -> Values.hashValue(vector.values()[row]));
+            case ObjectVector vector -> Arrays.setAll(words, vector::hashRow);
             case NestedVector vector -> Arrays.setAll(words, row -> NestedValues.hashRow(vector, row));
         }
         if (nulls != null) {

@@ -47,10 +47,6 @@ final class PartitionTotals implements SupplierSource.BatchSupplier {
         }
     }
 
-    static boolean canEvaluate(PlanNode.Window node) {
-        return node.orderBy().isEmpty() && node.calls().stream().allMatch(PartitionTotals::aggregatesAllPeers);
-    }
-
     @Override
     public @Nullable Batch getNextBatch() {
         if (nextBatchIndex == batches.size()) {
@@ -62,18 +58,6 @@ final class PartitionTotals implements SupplierSource.BatchSupplier {
                 .map(total -> Batches.referenceRows(total, ids, ids.length))
                 .toArray(Vector[]::new);
         return new Batch(Batches.joinColumns(selectColumns(batch, layout.passedColumns()), results), ids.length);
-    }
-
-    private static boolean aggregatesAllPeers(WindowCall call) {
-        WindowCall.Frame frame = call.frame();
-        boolean countsPeers = frame.unit() != FrameUnit.ROWS;
-        BoundKind start = frame.start().kind();
-        BoundKind end = frame.end().kind();
-        return FunctionRegistry.findKind(call.name()).equals(Optional.of(FunctionKind.AGGREGATE))
-                && call.filter() == null
-                && frame.exclusion() == Exclusion.NO_OTHERS
-                && (start == BoundKind.UNBOUNDED_PRECEDING || (countsPeers && start == BoundKind.CURRENT_ROW))
-                && (end == BoundKind.UNBOUNDED_FOLLOWING || (countsPeers && end == BoundKind.CURRENT_ROW));
     }
 
     private Vector aggregateCall(

@@ -1,5 +1,6 @@
 package io.nyala.execution.window;
 
+import io.nyala.plan.WindowCall;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
@@ -55,7 +56,7 @@ final class WindowBucket {
 
     /** Sorts or groups the rows, and returns the source of the output rows. Other threads help to sort a large bucket. */
     Source evaluateRows() {
-        if (PartitionTotals.canEvaluate(layout.node()) && store.getRowCount() > 0) {
+        if (WindowCall.arePartitionTotals(layout.node()) && store.getRowCount() > 0) {
             return new SupplierSource(new PartitionTotals(layout, store.getBatches(), context, reservation));
         }
         return store.getRowCount() > MAX_SERIAL_ROW_COUNT

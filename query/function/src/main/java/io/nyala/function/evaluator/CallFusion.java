@@ -1,5 +1,7 @@
 package io.nyala.function.evaluator;
 
+import java.util.Map;
+import java.math.RoundingMode;
 import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.datetime.DateField;
 import io.nyala.function.expression.ComparisonOperator;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class CallFusion {
     private static final DataType SECONDS_TYPE = DataType.ofNumeric(19, 6);
     private static final double MAX_COMPARED_DAYS = 1e7;
+    private static final Map<String, RoundingMode> ROUNDING_MODES = Map.of("round", RoundingMode.HALF_UP, "trunc", RoundingMode.DOWN, "floor", RoundingMode.FLOOR, "ceil", RoundingMode.CEILING, "ceiling", RoundingMode.CEILING);
 
     private CallFusion() {}
 
@@ -39,7 +42,7 @@ final class CallFusion {
                 && isTimestampDifference(arguments.get(1))) {
             return new Call("$elapsed_seconds", arguments.get(1).getChildren(), call.type());
         }
-        return call.name().equals("round") && call.type().equals(DataType.NUMERIC) ? fuseRounding(call) : call;
+        return ROUNDING_MODES.containsKey(call.name()) && call.type().equals(DataType.NUMERIC) ? fuseRounding(call) : call;
     }
 
     /** Returns an equivalent comparison that avoids the exact quotient or the interval that left computes, or null. */
@@ -74,10 +77,10 @@ final class CallFusion {
                         .allMatch(operand -> operand.type().isFixedNumeric())) {
             return new Call(
                     "$round_quotient",
-                    List.of(quotient.arguments().get(0), quotient.arguments().get(1), scale),
+                    List.of(quotient.arguments().get(0), quotient.arguments().get(1), scale, new Literal(String.valueOf(ROUNDING_MODES.get(call.name())), DataType.TEXT)),
                     call.type());
         }
-        if (arguments.getFirst() instanceof Expression.Cast cast
+        if (call.name().equals("round") && arguments.getFirst() instanceof Expression.Cast cast
                 && cast.type().equals(DataType.NUMERIC)
                 && cast.operand().type().kind() == TypeKind.DOUBLE) {
             return new Call("$round_double", List.of(cast.operand(), scale), call.type());

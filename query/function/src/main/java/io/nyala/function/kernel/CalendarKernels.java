@@ -1,5 +1,7 @@
 package io.nyala.function.kernel;
 
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.ArrayGather;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.datetime.TimeZone;
 import io.nyala.vector.FlatVector;
@@ -28,11 +30,16 @@ public final class CalendarKernels {
         boolean[] nulls = input.nulls();
         long minValue = Long.MAX_VALUE;
         long maxValue = Long.MIN_VALUE;
-        for (int row = 0; row < rowCount; row++) {
-            if (nulls == null || !nulls[row]) {
-                minValue = Math.min(minValue, values[row]);
-                maxValue = Math.max(maxValue, values[row]);
-            }
+        long[] presentValues = values;
+        int presentCount = rowCount;
+        if (nulls != null) {
+            int[] rows = new int[rowCount];
+            presentCount = Vectors.selectByMask(nulls, false, RowRanges.getSequence(rowCount), rowCount, rows);
+            presentValues = ArrayGather.gatherLongs(values, rows, presentCount);
+        }
+        for (int index = 0; index < presentCount; index++) {
+            minValue = Math.min(minValue, presentValues[index]);
+            maxValue = Math.max(maxValue, presentValues[index]);
         }
         long maxRange = stepLength * Math.min(rowCount / MIN_ROWS_PER_STEP, MAX_STEP_COUNT);
         if (minValue > maxValue || Long.compareUnsigned(maxValue - minValue, maxRange) >= 0) {

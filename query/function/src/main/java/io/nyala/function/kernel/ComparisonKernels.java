@@ -49,9 +49,6 @@ public final class ComparisonKernels {
         if (left instanceof ObjectVector objects) {
             leftValues = UnboxedDecimalKernels.compareValues(objects, (ObjectVector) right, rows, rowCount);
             rightValues = leftValues == null ? null : new long[leftValues.length];
-        } else if (left instanceof BytesVector bytes) {
-            leftValues = compareStrings(bytes, (BytesVector) right, rows, rowCount);
-            rightValues = new long[leftValues.length];
         }
         int selectedCount;
         if (leftValues != null && rightValues != null) {
@@ -73,7 +70,13 @@ public final class ComparisonKernels {
     /** Orders the entries of two vectors of one class. */
     public static int compareRows(FlatVector left, int leftRow, FlatVector right, int rightRow) {
         if (left instanceof BytesVector bytes) {
-            EvaluationBudget.checkCancellation(bytes.lengths()[leftRow]);
+            BytesVector other = (BytesVector) right;
+            int length = bytes.lengths()[leftRow];
+            int order = Long.signum(Utf8.readOrderedPrefix(bytes.data(), bytes.starts()[leftRow], length) - Utf8.readOrderedPrefix(other.data(), other.starts()[rightRow], other.lengths()[rightRow]));
+            if (order != 0 || length < Long.BYTES) {
+                return order;
+            }
+            EvaluationBudget.checkCancellation(length);
         } else if (left instanceof NestedVector) {
             EvaluationBudget.checkCancellation();
         }
@@ -91,21 +94,6 @@ public final class ComparisonKernels {
             keys[rows[index]] = Floats.getSortKey(values[rows[index]]);
         }
         return keys;
-    }
-
-    /** Returns, at each of rows, a number with the sign of the order of left and right. */
-    private static long[] compareStrings(BytesVector left, BytesVector right, int[] rows, int rowCount) {
-        long[] orders = new long[left.size()];
-        for (int index = 0; index < rowCount; index++) {
-            int row = rows[index];
-            int length = left.lengths()[row];
-            orders[row] = Utf8.readOrderedPrefix(left.data(), left.starts()[row], length)
-                    - Utf8.readOrderedPrefix(right.data(), right.starts()[row], right.lengths()[row]);
-            if (orders[row] == 0 && length >= Long.BYTES) {
-                orders[row] = compareRows(left, row, right, row);
-            }
-        }
-        return orders;
     }
 
     private static int selectUnequal(

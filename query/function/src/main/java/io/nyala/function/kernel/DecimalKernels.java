@@ -69,16 +69,16 @@ public final class DecimalKernels {
     }
 
     /** Rounds each quotient to roundedScale unless that is negative. */
-    public static ScalarKernel bindDivision(CallSite site, int roundedScale) {
+    public static ScalarKernel bindDivision(CallSite site, int roundedScale, RoundingMode mode) {
         return UnboxedDecimalKernels.bindOperation(
                 site,
                 roundedScale < 0
                         ? Decimal128::tryDivide
-                        : (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale),
+                        : (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale, mode),
                 row -> {
                     BigDecimal quotient =
                             Decimals.normalizeValue(DecimalDivision.divideValues(row.getNumeric(0), row.getNumeric(1)));
-                    return roundedScale < 0 ? quotient : quotient.setScale(roundedScale, RoundingMode.HALF_UP);
+                    return roundedScale < 0 ? quotient : quotient.setScale(roundedScale, mode);
                 });
     }
 

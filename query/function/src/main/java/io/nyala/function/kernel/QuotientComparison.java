@@ -1,5 +1,6 @@
 package io.nyala.function.kernel;
 
+import java.math.RoundingMode;
 import io.nyala.vector.Values;
 import io.nyala.vector.UnboxedDecimals;
 import io.nyala.vector.FlatVector;
@@ -22,7 +23,7 @@ public final class QuotientComparison implements ScalarKernel {
 
     public QuotientComparison(CallSite site) {
         this.site = site;
-        division = DecimalKernels.bindDivision(new CallSite("/", site.arguments().subList(0, 2), DataType.NUMERIC, site.context()), -1);
+        division = DecimalKernels.bindDivision(new CallSite("/", site.arguments().subList(0, 2), DataType.NUMERIC, site.context()), -1, RoundingMode.HALF_UP);
     }
 
     @Override

@@ -32,7 +32,7 @@ import java.util.List;
  * needs. A name that starts with $ implements special syntax.
  */
 public enum FunctionFamily {
-    ARITHMETIC("Arithmetic", "+ - * / $round_quotient % mod abs @ & | # ~ << >>"),
+    ARITHMETIC("Arithmetic", "+ - * / $round_quotient $compare_quotient % mod abs @ & | # ~ << >>"),
     ROUNDING(
             "Rounding",
             "round $round_double trunc floor ceil ceiling sign scale min_scale trim_scale $with_scale $mask_scale $fit_numeric width_bucket"),

@@ -109,6 +109,11 @@ public final class Decimal128 {
         return newScale >= 0 && newScale <= MAX_SCALE && isWithinMaxBitCount(newHigh);
     }
 
+    boolean tryAssign(BigDecimal value) {
+        UnboxedDecimals decimals = UnboxedDecimals.unboxValues(new Object[] {value}, 1);
+        return decimals != null && tryAssign(decimals.high()[0], decimals.low()[0], value.scale());
+    }
+
     public BigDecimal toBigDecimal() {
         return Int128Vector.toBigDecimal(high, low, scale);
     }
@@ -208,26 +213,33 @@ public final class Decimal128 {
 
     /** Computes DecimalMath.computeSquareRoot. Fails unless this value is positive. */
     public boolean trySquareRoot() {
-        if (getSign() <= 0) {
-            return false;
-        }
-        int rootScale = Decimals.chooseResultScale(2 * (getWeightAndDigit() >> DIGIT_BITS) + 1, scale);
-        if (rootScale > MAX_SCALE) {
+        return getSign() > 0 && trySquareRoot(Decimals.chooseResultScale(2 * (getWeightAndDigit() >> DIGIT_BITS) + 1, scale));
+    }
+
+    /** Rounds the root to rootScale, which is at least the current scale. */
+    boolean trySquareRoot(int rootScale) {
+        if (getSign() <= 0 || rootScale > MAX_SCALE) {
             return false;
         }
         int exponent = 2 * rootScale - scale;
-        double estimate = Math.sqrt(approximateWords(high, low) * POWER_DOUBLES[exponent]);
-        if (estimate >= 0x1p60) {
+        double square = approximateWords(high, low) * POWER_DOUBLES[exponent];
+        if (square >= MAX_DIVIDEND) {
             return false;
         }
-        long root = (long) estimate;
         multiplyWords(POWER_HIGHS[exponent], POWER_LOWS[exponent]);
+        long squareHigh = high;
         long squareLow = low;
-        subtractProduct(0, root, 0, root);
-        root += (long) Math.rint(approximateWords(high, low) / (2 * estimate));
-        // The nearest integer leaves a remainder above -root and of at most root.
-        long remainder = squareLow - root * root;
-        return tryAssign(0, root + (remainder > root ? 1 : 0) - (remainder <= -root ? 1 : 0), rootScale);
+        Decimal128 root = new Decimal128();
+        root.assignWords(Math.sqrt(square));
+        subtractProduct(root.high, root.low, root.high, root.low);
+        long correction = (long) Math.floor(approximateWords(high, low) / (2 * Math.sqrt(square)));
+        root.addWords(correction >> 63, correction);
+        // The next integer is nearer if the remainder exceeds the root.
+        high = squareHigh;
+        low = squareLow;
+        subtractProduct(root.high, root.low, root.high, root.low);
+        root.addWords(0, -getLessMask(root.high, root.low, high, low));
+        return tryAssign(root.high, root.low, rootScale);
     }
 
     /** Returns the number of decimal digits of the unscaled value, which is not negative. */

@@ -29,24 +29,26 @@ public final class DecimalDivision {
     }
 
     /**
-     * Replaces dividend by the quotient, rounded to scale. The unrounded quotient has at least 16 digits, so with operands of
-     * at most 15 its own rounding cannot reach a tie at scale, and one division gives the same value.
+     * Replaces dividend by the quotient, rounded to scale. The unrounded quotient has at least 17 digits, so for a dividend of
+     * at most 16 its own rounding cannot reach a multiple of half a unit at scale, and one division gives the same value.
      */
-    public static boolean tryRoundQuotient(Decimal128 dividend, Decimal128 divisor, int scale) {
+    public static boolean tryRoundQuotient(Decimal128 dividend, Decimal128 divisor, int scale, RoundingMode mode) {
         int dividendShift = Math.max(0, scale - dividend.scale + divisor.scale);
         int divisorShift = Math.max(0, dividend.scale - divisor.scale - scale);
-        if (!dividend.isNarrow()
-                || !divisor.isNarrow()
-                || divisor.low == 0
-                || Decimals.countDigits(Math.abs(dividend.low)) + dividendShift >= Decimals.MIN_SIGNIFICANT_DIGITS
-                || Decimals.countDigits(Math.abs(divisor.low)) + divisorShift >= Decimals.MIN_SIGNIFICANT_DIGITS) {
-            return dividend.tryDivide(divisor) && dividend.tryRound(scale);
+        if (!hasFewDigits(dividend, dividendShift) || !hasFewDigits(divisor, divisorShift) || divisor.low == 0) {
+            return dividend.tryDivide(divisor) && dividend.tryRound(scale, mode);
         }
+        boolean isNegative = (dividend.low ^ divisor.low) < 0;
         long denominator = Math.abs(divisor.low) * Decimals.getPowerOfTen(divisorShift);
-        long magnitude =
-                (2 * Math.abs(dividend.low) * Decimals.getPowerOfTen(dividendShift) + denominator) / (2 * denominator);
-        long quotient = (dividend.low ^ divisor.low) < 0 ? -magnitude : magnitude;
+        long offset = mode == RoundingMode.HALF_UP ? denominator / 2 : mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING) ? denominator - 1 : 0;
+        long magnitude = (Math.abs(dividend.low) * Decimals.getPowerOfTen(dividendShift) + offset) / denominator;
+        long quotient = isNegative ? -magnitude : magnitude;
         return dividend.tryAssign(quotient >> 63, quotient, scale);
+    }
+
+    private static boolean hasFewDigits(Decimal128 value, int addedDigitCount) {
+        long limit = Decimals.getPowerOfTen(Math.max(0, Decimals.MIN_SIGNIFICANT_DIGITS - addedDigitCount));
+        return addedDigitCount < Decimals.MIN_SIGNIFICANT_DIGITS && value.isNarrow() && value.low < limit && value.low > -limit;
     }
 
     static BigDecimal divideBoxed(BigDecimal dividend, BigDecimal divisor) {

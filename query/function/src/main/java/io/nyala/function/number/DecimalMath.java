@@ -35,6 +35,10 @@ public final class DecimalMath {
 
     /** value is not negative. */
     public static BigDecimal computeSquareRoot(BigDecimal value, int scale) {
+        Decimal128 unboxed = new Decimal128();
+        if (scale >= value.scale() && unboxed.tryAssign(value) && unboxed.trySquareRoot(scale)) {
+            return unboxed.toBigDecimal();
+        }
         BigInteger root = value.setScale(2 * (scale + 1), RoundingMode.DOWN)
                 .unscaledValue()
                 .sqrt();

@@ -67,7 +67,8 @@ class DecimalArithmeticTest {
                 () -> generateValue().abs(),
                 values,
                 (value, _) -> value.trySquareRoot(),
-                (value, _) -> DecimalMath.computeSquareRoot(value));
+                (value, _) -> roundSquareRoot(value, DecimalMath.computeSquareRoot(value).scale()));
+        assertSameResults(count, () -> generateValue().abs(), values, (value, _) -> value.trySquareRoot(value.scale), (value, _) -> roundSquareRoot(value, value.scale()));
         assertSameResults(
                 count,
                 values,
@@ -86,15 +87,15 @@ class DecimalArithmeticTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 18})
     void unboxedRoundingIsExact(int scale) {
+        for (RoundingMode mode :
+                List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
         assertSameResults(
                 15 * SAMPLE_COUNT,
                 this::generateValue,
                 this::generateValue,
-                (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, scale),
+                (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, scale, mode),
                 (dividend, divisor) ->
-                        DecimalDivision.divideBoxed(dividend, divisor).setScale(scale, RoundingMode.HALF_UP));
-        for (RoundingMode mode :
-                List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+                        DecimalDivision.divideBoxed(dividend, divisor).setScale(scale, mode));
             assertSameResults(
                     SAMPLE_COUNT,
                     this::generateValue,
@@ -202,6 +203,11 @@ class DecimalArithmeticTest {
             }
         }
         assertThat(acceptedCount).isGreaterThan(pairCount * 2 / 5);
+    }
+
+    private static BigDecimal roundSquareRoot(BigDecimal value, int scale) {
+        BigInteger root = value.movePointRight(2 * scale + 2).toBigInteger().sqrt();
+        return new BigDecimal(root, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
     private static UnboxedDecimals unboxValue(BigDecimal value) {

@@ -1,5 +1,7 @@
 package io.nyala.optimizer.planner;
 
+import io.nyala.optimizer.numeric.NarrowRoundedKeys;
+import io.nyala.optimizer.rule.JoinWindowTotals;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
@@ -146,11 +148,13 @@ final class OptimizerPasses {
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
                             state -> new RemoveRedundantOperators(state.pruner())),
                     runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys()),
+                    runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new NarrowRoundedKeys(state.getAllocator())),
                     PUSH_FIELDS));
 
     /** The first rules that choose by estimates. */
     static final List<Phase> JOIN_ORDERING = List.of(
             createPhase(Trigger.REPEATED_TABLE, runAlways(ShareEqualSubplans::new)),
+            createPhase(Trigger.ALWAYS, runIfEnabled(OptionalRule.JOIN_WINDOW_TOTALS, JoinWindowTotals::new).requireAny(PlanFeature.WINDOW)),
             createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)));
 
     /** The other rules that choose by estimates. */

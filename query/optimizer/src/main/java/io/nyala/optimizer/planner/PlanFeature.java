@@ -21,7 +21,8 @@ enum PlanFeature {
     SHARED_SCAN,
     SORT,
     SUBQUERY,
-    TOP_N;
+    TOP_N,
+    WINDOW;
 
     /** A shared plan is assumed to have every feature. */
     static Set<PlanFeature> findFeatures(PlanNode root) {
@@ -57,6 +58,7 @@ enum PlanFeature {
             case PlanNode.Sort _ -> features.add(SORT);
             case PlanNode.DependentJoin _ -> features.add(SUBQUERY);
             case PlanNode.TopN _ -> features.add(TOP_N);
+            case PlanNode.Window _ -> features.add(WINDOW);
             default -> {}
         }
     }

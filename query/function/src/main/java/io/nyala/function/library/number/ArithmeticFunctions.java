@@ -1,5 +1,6 @@
 package io.nyala.function.library.number;
 
+import java.math.RoundingMode;
 import io.nyala.function.kernel.QuotientComparison;
 import static java.util.Objects.requireNonNull;
 
@@ -132,13 +133,13 @@ public final class ArithmeticFunctions {
                 .bindKernel(site -> DecimalKernels.bindArithmetic(ArithmeticOperator.MULTIPLY, site));
         FUNCTIONS
                 .declareStable("/(numeric, numeric) numeric", "Quotient, with at least 16 significant digits.")
-                .bindKernel(site -> DecimalKernels.bindDivision(site, -1));
+                .bindKernel(site -> DecimalKernels.bindDivision(site, -1, RoundingMode.HALF_UP));
         FUNCTIONS
                 .declareStable(
-                        "$round_quotient(numeric, numeric, int4) numeric", "round(first / second, n) for a constant n.")
+                        "$round_quotient(numeric, numeric, int4, text) numeric", "round(first / second, n) for a constant n and the name of a RoundingMode.")
                 .markInternal()
                 .bindKernel(site ->
-                        DecimalKernels.bindDivision(site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2)))));
+                        DecimalKernels.bindDivision(site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2))), RoundingMode.valueOf((String) requireNonNull(site.findLiteral(3)))));
         FUNCTIONS
                 .declareStable("$compare_quotient(numeric, numeric, numeric) int4", "The sign of first / second - third.")
                 .markInternal()

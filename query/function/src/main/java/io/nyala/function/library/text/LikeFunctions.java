@@ -1,5 +1,7 @@
 package io.nyala.function.library.text;
 
+import java.util.Map;
+import java.util.HashMap;
 import static io.nyala.common.SqlState.INVALID_ESCAPE_SEQUENCE;
 
 import io.nyala.common.NyalaException;
@@ -25,6 +27,9 @@ import java.util.List;
 /** LIKE and ILIKE. */
 public final class LikeFunctions {
     public static final Declarations FUNCTIONS = new Declarations();
+
+    private static final int MAX_CACHED_PATTERN_COUNT = 256;
+    private static final int MAX_CACHED_PATTERN_LENGTH = 64;
 
     static {
         FUNCTIONS
@@ -77,9 +82,17 @@ public final class LikeFunctions {
 
     private static ScalarKernel bindLike(CallSite site) {
         if (!(site.findLiteral(1) instanceof String text) || text.endsWith("\\")) {
+            // A join with a list of patterns repeats them in turn.
+            Map<String, LikePattern> shortPatterns = new HashMap<>();
             return new RowKernel(site, true, row -> {
-                byte[] bytes = row.getBytes(0);
-                return row.compileCached(row.getString(1), LikePattern::new).matchesRange(bytes, 0, bytes.length);
+                String patternText = row.getString(1);
+                if (shortPatterns.size() > MAX_CACHED_PATTERN_COUNT) {
+                    shortPatterns.clear();
+                }
+                LikePattern pattern = patternText.length() <= MAX_CACHED_PATTERN_LENGTH
+                        ? shortPatterns.computeIfAbsent(patternText, LikePattern::new)
+                        : row.compileCached(patternText, LikePattern::new);
+                return pattern.matchesRange(row.getData(0), row.getStart(0), row.getEnd(0));
             });
         }
         return bindPattern(new LikePattern(text));

@@ -1,0 +1,69 @@
+package io.nyala.optimizer.numeric;
+
+import java.util.List;
+import io.nyala.optimizer.tree.OptimizerRule;
+import io.nyala.function.expression.Expression;
+import java.util.ArrayList;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.ColumnAllocator;
+import java.util.Map;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.type.DataType;
+import io.nyala.function.number.Decimals;
+import io.nyala.optimizer.tree.Plans;
+import java.util.Set;
+import io.nyala.function.expression.Expression.Call;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.expression.Expression.Literal;
+import io.nyala.plan.PlanNode.Aggregate;
+import io.nyala.plan.PlanNode.Project;
+
+/** Groups by a rounded quotient, such as floor(price / 10), in a fixed-scale type, so that it takes the paths of integers. */
+public final class NarrowRoundedKeys implements OptimizerRule {
+    private static final Set<String> ROUNDING_FUNCTIONS = Set.of("round", "trunc", "floor", "ceil", "ceiling");
+
+    private final ColumnAllocator allocator;
+
+    public NarrowRoundedKeys(ColumnAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    @Override
+    public PlanNode rewritePlan(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(root, node -> node instanceof Aggregate aggregate ? narrowKeys(aggregate) : node);
+    }
+
+    private PlanNode narrowKeys(Aggregate aggregate) {
+        if (!(aggregate.input() instanceof Project project) || Plans.filterList(aggregate.keys(), key -> key.type().equals(DataType.NUMERIC)).isEmpty()) {
+            return aggregate;
+        }
+        Map<Column, Expression> inputs = Plans.getAssignments(project);
+        Map<Column, Expression> outputs = Plans.createPassThrough(aggregate.getOutputColumns());
+        List<Column> keys = new ArrayList<>();
+        for (Column key : aggregate.keys()) {
+            Expression value = inputs.getOrDefault(key, key);
+            DataType type = findRoundedType(value);
+            keys.add(type.isFixedNumeric() ? Plans.assignColumn(ScaledExpressions.convertNumber(value, type), inputs, allocator) : key);
+            outputs.put(key, type.isFixedNumeric() ? ScaledExpressions.convertNumber(keys.getLast(), key.type()) : key);
+        }
+        return keys.equals(aggregate.keys())
+                ? aggregate
+                : Plans.createProject(new Aggregate(Plans.createProject(project.input(), inputs), keys, aggregate.calls(), aggregate.step()), outputs);
+    }
+
+    /** Returns a type with the scale of value that holds all its results, or unconstrained numeric. */
+    private static DataType findRoundedType(Expression value) {
+        if (!(value instanceof Call rounding
+                && ROUNDING_FUNCTIONS.contains(rounding.name())
+                && rounding.arguments().getFirst() instanceof Call quotient
+                && quotient.name().equals("/"))) {
+            return DataType.NUMERIC;
+        }
+        long scale = rounding.arguments().size() == 1 ? 0 : rounding.arguments().getLast() instanceof Literal(Long decimalCount, DataType _) ? decimalCount : -1;
+        DataType dividend = quotient.arguments().getFirst().type();
+        DataType divisor = quotient.arguments().getLast().type();
+        return dividend.isFixedNumeric() && divisor.isFixedNumeric() && scale >= 0 && scale <= DataType.MAX_PRECISION
+                ? Decimals.getExactType(Decimals.getIntegerDigits(dividend) + divisor.scale() + 1, (int) scale)
+                : DataType.NUMERIC;
+    }
+}
