@@ -72,7 +72,8 @@ final class ClickHouse implements AutoCloseable {
         executeSql(SETTINGS
                 + ", max_memory_usage = %d, max_threads = %d"
                         .formatted(MEMORY_BYTES_PER_THREAD * threadCount, threadCount));
-        executeSql("CREATE FUNCTION string_to_array AS (text, separator) -> splitByString(separator, assumeNotNull(text))");
+        executeSql(
+                "CREATE FUNCTION string_to_array AS (text, separator) -> splitByString(separator, assumeNotNull(text))");
         executeSql("CREATE FUNCTION split_part AS (text, separator, n) -> string_to_array(text, separator)[n]");
         for (TableDefinition table : data.suite().listTables()) {
             executeSql("CREATE VIEW %s AS SELECT * FROM file(%s, Parquet)"
@@ -104,7 +105,9 @@ final class ClickHouse implements AutoCloseable {
 
     private static String translateSql(String sql) {
         String translated = PERCENTILE.matcher(sql).replaceAll("quantileExactInclusive($1)($2)");
-        translated = JSON_PATH.matcher(translated).replaceAll(match -> "JSONExtractString($1" + match.group(2).replaceAll(" ->>?", ",") + ")");
+        translated = JSON_PATH
+                .matcher(translated)
+                .replaceAll(match -> "JSONExtractString($1" + match.group(2).replaceAll(" ->>?", ",") + ")");
         return SHIFT.matcher(translated).replaceAll("$1(toNullable($2)");
     }
 

@@ -60,9 +60,13 @@ final class JoinPlanningTest {
 
     @Test
     void joinsTheTotalsOfFewLargePartitions() {
-        assertThat(explainQuery("SELECT id, avg(weight) OVER (), max(weight) OVER (PARTITION BY depot_id) FROM shipments")).doesNotContain("Window");
-        assertThat(explainQuery("SELECT max(weight) OVER (PARTITION BY id) FROM shipments")).contains("Window");
-        assertThat(explainQuery("SELECT max(weight) OVER () FROM shipments WHERE random() < 0.9")).contains("Window");
+        assertThat(explainQuery(
+                        "SELECT id, avg(weight) OVER (), max(weight) OVER (PARTITION BY depot_id) FROM shipments"))
+                .doesNotContain("Window");
+        assertThat(explainQuery("SELECT max(weight) OVER (PARTITION BY id) FROM shipments"))
+                .contains("Window");
+        assertThat(explainQuery("SELECT max(weight) OVER () FROM shipments WHERE random() < 0.9"))
+                .contains("Window");
     }
 
     @Test

@@ -1,13 +1,13 @@
 package io.nyala.plan;
 
-import io.nyala.function.FunctionKind;
-import java.util.Optional;
-import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.common.WindowFrames.BoundKind;
 import io.nyala.common.WindowFrames.Exclusion;
 import io.nyala.common.WindowFrames.FrameUnit;
+import io.nyala.function.FunctionKind;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A window function, or an aggregate over a frame. Rows where filter is not true are left out of every frame. */

@@ -40,6 +40,9 @@ final class BatchEncoder {
         output.putInt(batch.rowCount()).putInt(batch.columns().length);
         for (Vector column : batch.columns()) {
             switch (column) {
+                case ObjectVector vector
+                when hasOneValue(vector, batch.rowCount()) ->
+                    writeDictionary(vector.truncateRows(1), new int[batch.rowCount()], batch.rowCount());
                 case FlatVector vector -> writeFlatVector(vector, batch.rowCount());
                 case DictionaryVector vector -> writeDictionaryVector(vector, batch.rowCount());
                 case ConstantVector vector -> {
@@ -67,6 +70,12 @@ final class BatchEncoder {
             byteCount = (long) rowCount * (Long.SIZE + 3 - Long.numberOfLeadingZeros(distances)) / Byte.SIZE;
         }
         return column instanceof DoubleVector ? 9L * rowCount : byteCount;
+    }
+
+    /** The states of a variance usually have two such columns, of zeros. */
+    private static boolean hasOneValue(ObjectVector vector, int rowCount) {
+        Object[] values = vector.values();
+        return rowCount > 1 && vector.nulls() == null && Arrays.equals(values, 0, rowCount - 1, values, 1, rowCount);
     }
 
     private void writeDictionaryVector(DictionaryVector vector, int rowCount) {

@@ -11,7 +11,6 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.NestedValues;
 import io.nyala.vector.NestedVector;
 import io.nyala.vector.ObjectVector;
-import io.nyala.vector.Values;
 import io.nyala.vector.Vector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,8 +1,5 @@
 package io.nyala.execution.window;
 
-import io.nyala.common.WindowFrames.BoundKind;
-import io.nyala.common.WindowFrames.Exclusion;
-import io.nyala.common.WindowFrames.FrameUnit;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.GroupTable;
@@ -10,16 +7,13 @@ import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.function.Accumulator;
-import io.nyala.function.FunctionKind;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.plan.PlanNode;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates aggregates whose frame is the whole partition by grouping, without a sort. Rows keep their input order. */

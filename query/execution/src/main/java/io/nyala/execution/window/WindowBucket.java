@@ -1,6 +1,5 @@
 package io.nyala.execution.window;
 
-import io.nyala.plan.WindowCall;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowStore;
@@ -15,6 +14,7 @@ import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.execution.sort.RowSorter;
 import io.nyala.execution.sort.SortColumn;
 import io.nyala.execution.sort.SortedRows;
+import io.nyala.plan.WindowCall;
 import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;

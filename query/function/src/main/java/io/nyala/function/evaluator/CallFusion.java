@@ -1,20 +1,20 @@
 package io.nyala.function.evaluator;
 
-import java.util.Map;
-import java.math.RoundingMode;
-import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.function.datetime.DateField;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.kernel.ComparisonKernels;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class CallFusion {
     private static final DataType SECONDS_TYPE = DataType.ofNumeric(19, 6);
     private static final double MAX_COMPARED_DAYS = 1e7;
-    private static final Map<String, RoundingMode> ROUNDING_MODES = Map.of("round", RoundingMode.HALF_UP, "trunc", RoundingMode.DOWN, "floor", RoundingMode.FLOOR, "ceil", RoundingMode.CEILING, "ceiling", RoundingMode.CEILING);
+    private static final Map<String, RoundingMode> ROUNDING_MODES = Map.of(
+            "round",
+            RoundingMode.HALF_UP,
+            "trunc",
+            RoundingMode.DOWN,
+            "floor",
+            RoundingMode.FLOOR,
+            "ceil",
+            RoundingMode.CEILING,
+            "ceiling",
+            RoundingMode.CEILING);
 
     private CallFusion() {}
 
@@ -42,14 +52,23 @@ final class CallFusion {
                 && isTimestampDifference(arguments.get(1))) {
             return new Call("$elapsed_seconds", arguments.get(1).getChildren(), call.type());
         }
-        return ROUNDING_MODES.containsKey(call.name()) && call.type().equals(DataType.NUMERIC) ? fuseRounding(call) : call;
+        return ROUNDING_MODES.containsKey(call.name()) && call.type().equals(DataType.NUMERIC)
+                ? fuseRounding(call)
+                : call;
     }
 
     /** Returns an equivalent comparison that avoids the exact quotient or the interval that left computes, or null. */
     static @Nullable Comparison fuseComparison(ComparisonOperator operator, Expression left, Expression right) {
-        if (left instanceof Call quotient && quotient.name().equals("/") && quotient.type().equals(DataType.NUMERIC) && !ComparisonKernels.isNullSafe(operator)) {
-            List<Expression> arguments = List.of(quotient.arguments().get(0), quotient.arguments().get(1), right);
-            return new Comparison(operator, new Call("$compare_quotient", arguments, DataType.INTEGER), new Literal(0L, DataType.INTEGER));
+        if (left instanceof Call quotient
+                && quotient.name().equals("/")
+                && quotient.type().equals(DataType.NUMERIC)
+                && !ComparisonKernels.isNullSafe(operator)) {
+            List<Expression> arguments =
+                    List.of(quotient.arguments().get(0), quotient.arguments().get(1), right);
+            return new Comparison(
+                    operator,
+                    new Call("$compare_quotient", arguments, DataType.INTEGER),
+                    new Literal(0L, DataType.INTEGER));
         }
         if (!isTimestampDifference(left)
                 || !(right instanceof Literal(Interval interval, var _))
@@ -77,10 +96,15 @@ final class CallFusion {
                         .allMatch(operand -> operand.type().isFixedNumeric())) {
             return new Call(
                     "$round_quotient",
-                    List.of(quotient.arguments().get(0), quotient.arguments().get(1), scale, new Literal(String.valueOf(ROUNDING_MODES.get(call.name())), DataType.TEXT)),
+                    List.of(
+                            quotient.arguments().get(0),
+                            quotient.arguments().get(1),
+                            scale,
+                            new Literal(String.valueOf(ROUNDING_MODES.get(call.name())), DataType.TEXT)),
                     call.type());
         }
-        if (call.name().equals("round") && arguments.getFirst() instanceof Expression.Cast cast
+        if (call.name().equals("round")
+                && arguments.getFirst() instanceof Expression.Cast cast
                 && cast.type().equals(DataType.NUMERIC)
                 && cast.operand().type().kind() == TypeKind.DOUBLE) {
             return new Call("$round_double", List.of(cast.operand(), scale), call.type());

@@ -1,11 +1,11 @@
 package io.nyala.function.kernel;
 
-import io.nyala.vector.RowRanges;
-import io.nyala.vector.ArrayGather;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.datetime.TimeZone;
+import io.nyala.vector.ArrayGather;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;

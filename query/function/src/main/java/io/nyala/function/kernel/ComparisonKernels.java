@@ -72,7 +72,8 @@ public final class ComparisonKernels {
         if (left instanceof BytesVector bytes) {
             BytesVector other = (BytesVector) right;
             int length = bytes.lengths()[leftRow];
-            int order = Long.signum(Utf8.readOrderedPrefix(bytes.data(), bytes.starts()[leftRow], length) - Utf8.readOrderedPrefix(other.data(), other.starts()[rightRow], other.lengths()[rightRow]));
+            int order = Long.signum(Utf8.readOrderedPrefix(bytes.data(), bytes.starts()[leftRow], length)
+                    - Utf8.readOrderedPrefix(other.data(), other.starts()[rightRow], other.lengths()[rightRow]));
             if (order != 0 || length < Long.BYTES) {
                 return order;
             }

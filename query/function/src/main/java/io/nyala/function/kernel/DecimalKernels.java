@@ -74,7 +74,8 @@ public final class DecimalKernels {
                 site,
                 roundedScale < 0
                         ? Decimal128::tryDivide
-                        : (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale, mode),
+                        : (dividend, divisor) ->
+                                DecimalDivision.tryRoundQuotient(dividend, divisor, roundedScale, mode),
                 row -> {
                     BigDecimal quotient =
                             Decimals.normalizeValue(DecimalDivision.divideValues(row.getNumeric(0), row.getNumeric(1)));

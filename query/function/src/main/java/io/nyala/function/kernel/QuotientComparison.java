@@ -1,17 +1,16 @@
 package io.nyala.function.kernel;
 
-import java.math.RoundingMode;
-import io.nyala.vector.Values;
-import io.nyala.vector.UnboxedDecimals;
-import io.nyala.vector.FlatVector;
-import io.nyala.vector.ObjectVector;
-import io.nyala.function.number.Decimal128;
 import io.nyala.function.column.Vectors;
-import java.util.Arrays;
-import io.nyala.vector.type.DataType;
-import io.nyala.vector.RowRanges;
+import io.nyala.function.number.Decimal128;
+import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
-import java.math.BigDecimal;
+import io.nyala.vector.ObjectVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.UnboxedDecimals;
+import io.nyala.vector.Values;
+import io.nyala.vector.type.DataType;
+import java.math.RoundingMode;
+import java.util.Arrays;
 
 /** Computes the sign of a / b - c for numerics. Only the rows that floating-point arithmetic cannot decide are divided exactly. */
 public final class QuotientComparison implements ScalarKernel {
@@ -23,7 +22,10 @@ public final class QuotientComparison implements ScalarKernel {
 
     public QuotientComparison(CallSite site) {
         this.site = site;
-        division = DecimalKernels.bindDivision(new CallSite("/", site.arguments().subList(0, 2), DataType.NUMERIC, site.context()), -1, RoundingMode.HALF_UP);
+        division = DecimalKernels.bindDivision(
+                new CallSite("/", site.arguments().subList(0, 2), DataType.NUMERIC, site.context()),
+                -1,
+                RoundingMode.HALF_UP);
     }
 
     @Override
@@ -55,9 +57,11 @@ public final class QuotientComparison implements ScalarKernel {
         FlatVector[] operands = {arguments[0].gatherRows(rows, rowCount), arguments[1].gatherRows(rows, rowCount)};
         ObjectVector quotients = (ObjectVector) division.evaluateRows(operands, rowCount);
         ObjectVector bounds = (ObjectVector) arguments[2].gatherRows(rows, rowCount);
-        long[] orders = UnboxedDecimalKernels.compareValues(quotients, bounds, RowRanges.getSequence(rowCount), rowCount);
+        long[] orders =
+                UnboxedDecimalKernels.compareValues(quotients, bounds, RowRanges.getSequence(rowCount), rowCount);
         for (int index = 0; index < rowCount; index++) {
-            signs[rows[index]] = Long.signum(orders != null ? orders[index] : Values.compareRows(quotients, index, bounds, index));
+            signs[rows[index]] =
+                    Long.signum(orders != null ? orders[index] : Values.compareRows(quotients, index, bounds, index));
         }
     }
 

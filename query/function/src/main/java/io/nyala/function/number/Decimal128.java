@@ -213,7 +213,8 @@ public final class Decimal128 {
 
     /** Computes DecimalMath.computeSquareRoot. Fails unless this value is positive. */
     public boolean trySquareRoot() {
-        return getSign() > 0 && trySquareRoot(Decimals.chooseResultScale(2 * (getWeightAndDigit() >> DIGIT_BITS) + 1, scale));
+        return getSign() > 0
+                && trySquareRoot(Decimals.chooseResultScale(2 * (getWeightAndDigit() >> DIGIT_BITS) + 1, scale));
     }
 
     /** Rounds the root to rootScale, which is at least the current scale. */

@@ -40,7 +40,9 @@ public final class DecimalDivision {
         }
         boolean isNegative = (dividend.low ^ divisor.low) < 0;
         long denominator = Math.abs(divisor.low) * Decimals.getPowerOfTen(divisorShift);
-        long offset = mode == RoundingMode.HALF_UP ? denominator / 2 : mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING) ? denominator - 1 : 0;
+        long offset = mode == RoundingMode.HALF_UP
+                ? denominator / 2
+                : mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING) ? denominator - 1 : 0;
         long magnitude = (Math.abs(dividend.low) * Decimals.getPowerOfTen(dividendShift) + offset) / denominator;
         long quotient = isNegative ? -magnitude : magnitude;
         return dividend.tryAssign(quotient >> 63, quotient, scale);
@@ -48,7 +50,10 @@ public final class DecimalDivision {
 
     private static boolean hasFewDigits(Decimal128 value, int addedDigitCount) {
         long limit = Decimals.getPowerOfTen(Math.max(0, Decimals.MIN_SIGNIFICANT_DIGITS - addedDigitCount));
-        return addedDigitCount < Decimals.MIN_SIGNIFICANT_DIGITS && value.isNarrow() && value.low < limit && value.low > -limit;
+        return addedDigitCount < Decimals.MIN_SIGNIFICANT_DIGITS
+                && value.isNarrow()
+                && value.low < limit
+                && value.low > -limit;
     }
 
     static BigDecimal divideBoxed(BigDecimal dividend, BigDecimal divisor) {

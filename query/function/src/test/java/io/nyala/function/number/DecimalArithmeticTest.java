@@ -67,8 +67,14 @@ class DecimalArithmeticTest {
                 () -> generateValue().abs(),
                 values,
                 (value, _) -> value.trySquareRoot(),
-                (value, _) -> roundSquareRoot(value, DecimalMath.computeSquareRoot(value).scale()));
-        assertSameResults(count, () -> generateValue().abs(), values, (value, _) -> value.trySquareRoot(value.scale), (value, _) -> roundSquareRoot(value, value.scale()));
+                (value, _) -> roundSquareRoot(
+                        value, DecimalMath.computeSquareRoot(value).scale()));
+        assertSameResults(
+                count,
+                () -> generateValue().abs(),
+                values,
+                (value, _) -> value.trySquareRoot(value.scale),
+                (value, _) -> roundSquareRoot(value, value.scale()));
         assertSameResults(
                 count,
                 values,
@@ -89,13 +95,13 @@ class DecimalArithmeticTest {
     void unboxedRoundingIsExact(int scale) {
         for (RoundingMode mode :
                 List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
-        assertSameResults(
-                15 * SAMPLE_COUNT,
-                this::generateValue,
-                this::generateValue,
-                (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, scale, mode),
-                (dividend, divisor) ->
-                        DecimalDivision.divideBoxed(dividend, divisor).setScale(scale, mode));
+            assertSameResults(
+                    15 * SAMPLE_COUNT,
+                    this::generateValue,
+                    this::generateValue,
+                    (dividend, divisor) -> DecimalDivision.tryRoundQuotient(dividend, divisor, scale, mode),
+                    (dividend, divisor) ->
+                            DecimalDivision.divideBoxed(dividend, divisor).setScale(scale, mode));
             assertSameResults(
                     SAMPLE_COUNT,
                     this::generateValue,

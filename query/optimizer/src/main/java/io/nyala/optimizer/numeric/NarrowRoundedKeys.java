@@ -1,22 +1,22 @@
 package io.nyala.optimizer.numeric;
 
-import java.util.List;
-import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.function.expression.Expression;
-import java.util.ArrayList;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.ColumnAllocator;
-import java.util.Map;
-import io.nyala.plan.PlanNode;
-import io.nyala.vector.type.DataType;
-import io.nyala.function.number.Decimals;
-import io.nyala.optimizer.tree.Plans;
-import java.util.Set;
 import io.nyala.function.expression.Expression.Call;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.number.Decimals;
+import io.nyala.optimizer.tree.OptimizerRule;
+import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Project;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Groups by a rounded quotient, such as floor(price / 10), in a fixed-scale type, so that it takes the paths of integers. */
 public final class NarrowRoundedKeys implements OptimizerRule {
@@ -30,11 +30,14 @@ public final class NarrowRoundedKeys implements OptimizerRule {
 
     @Override
     public PlanNode rewritePlan(PlanNode root) {
-        return PlanTraversal.rewriteBottomUp(root, node -> node instanceof Aggregate aggregate ? narrowKeys(aggregate) : node);
+        return PlanTraversal.rewriteBottomUp(
+                root, node -> node instanceof Aggregate aggregate ? narrowKeys(aggregate) : node);
     }
 
     private PlanNode narrowKeys(Aggregate aggregate) {
-        if (!(aggregate.input() instanceof Project project) || Plans.filterList(aggregate.keys(), key -> key.type().equals(DataType.NUMERIC)).isEmpty()) {
+        if (!(aggregate.input() instanceof Project project)
+                || Plans.filterList(aggregate.keys(), key -> key.type().equals(DataType.NUMERIC))
+                        .isEmpty()) {
             return aggregate;
         }
         Map<Column, Expression> inputs = Plans.getAssignments(project);
@@ -43,12 +46,21 @@ public final class NarrowRoundedKeys implements OptimizerRule {
         for (Column key : aggregate.keys()) {
             Expression value = inputs.getOrDefault(key, key);
             DataType type = findRoundedType(value);
-            keys.add(type.isFixedNumeric() ? Plans.assignColumn(ScaledExpressions.convertNumber(value, type), inputs, allocator) : key);
+            keys.add(
+                    type.isFixedNumeric()
+                            ? Plans.assignColumn(ScaledExpressions.convertNumber(value, type), inputs, allocator)
+                            : key);
             outputs.put(key, type.isFixedNumeric() ? ScaledExpressions.convertNumber(keys.getLast(), key.type()) : key);
         }
         return keys.equals(aggregate.keys())
                 ? aggregate
-                : Plans.createProject(new Aggregate(Plans.createProject(project.input(), inputs), keys, aggregate.calls(), aggregate.step()), outputs);
+                : Plans.createProject(
+                        new Aggregate(
+                                Plans.createProject(project.input(), inputs),
+                                keys,
+                                aggregate.calls(),
+                                aggregate.step()),
+                        outputs);
     }
 
     /** Returns a type with the scale of value that holds all its results, or unconstrained numeric. */
@@ -59,7 +71,9 @@ public final class NarrowRoundedKeys implements OptimizerRule {
                 && quotient.name().equals("/"))) {
             return DataType.NUMERIC;
         }
-        long scale = rounding.arguments().size() == 1 ? 0 : rounding.arguments().getLast() instanceof Literal(Long decimalCount, DataType _) ? decimalCount : -1;
+        long scale = rounding.arguments().size() == 1
+                ? 0
+                : rounding.arguments().getLast() instanceof Literal(Long decimalCount, DataType _) ? decimalCount : -1;
         DataType dividend = quotient.arguments().getFirst().type();
         DataType divisor = quotient.arguments().getLast().type();
         return dividend.isFixedNumeric() && divisor.isFixedNumeric() && scale >= 0 && scale <= DataType.MAX_PRECISION

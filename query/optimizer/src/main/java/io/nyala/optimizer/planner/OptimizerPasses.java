@@ -1,7 +1,5 @@
 package io.nyala.optimizer.planner;
 
-import io.nyala.optimizer.numeric.NarrowRoundedKeys;
-import io.nyala.optimizer.rule.JoinWindowTotals;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
@@ -9,6 +7,7 @@ import io.nyala.optimizer.join.ReduceAsofInputs;
 import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.nested.InlineUnnestSubqueries;
 import io.nyala.optimizer.nested.PushFields;
+import io.nyala.optimizer.numeric.NarrowRoundedKeys;
 import io.nyala.optimizer.numeric.SplitNumericScales;
 import io.nyala.optimizer.partition.FoldExtremes;
 import io.nyala.optimizer.partition.PruneTopFiles;
@@ -20,6 +19,7 @@ import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.FixRecursionColumns;
 import io.nyala.optimizer.rule.InferPredicates;
 import io.nyala.optimizer.rule.InheritInputOrder;
+import io.nyala.optimizer.rule.JoinWindowTotals;
 import io.nyala.optimizer.rule.MergePercentiles;
 import io.nyala.optimizer.rule.MergeProjections;
 import io.nyala.optimizer.rule.ProjectBelowExpand;
@@ -148,13 +148,17 @@ final class OptimizerPasses {
                             OptionalRule.REMOVE_REDUNDANT_OPERATORS,
                             state -> new RemoveRedundantOperators(state.pruner())),
                     runIfEnabled(OptionalRule.REMOVE_REDUNDANT_KEYS, _ -> new RemoveRedundantKeys()),
-                    runIfEnabled(OptionalRule.SPLIT_NUMERIC_SCALES, state -> new NarrowRoundedKeys(state.getAllocator())),
+                    runIfEnabled(
+                            OptionalRule.SPLIT_NUMERIC_SCALES, state -> new NarrowRoundedKeys(state.getAllocator())),
                     PUSH_FIELDS));
 
     /** The first rules that choose by estimates. */
     static final List<Phase> JOIN_ORDERING = List.of(
             createPhase(Trigger.REPEATED_TABLE, runAlways(ShareEqualSubplans::new)),
-            createPhase(Trigger.ALWAYS, runIfEnabled(OptionalRule.JOIN_WINDOW_TOTALS, JoinWindowTotals::new).requireAny(PlanFeature.WINDOW)),
+            createPhase(
+                    Trigger.ALWAYS,
+                    runIfEnabled(OptionalRule.JOIN_WINDOW_TOTALS, JoinWindowTotals::new)
+                            .requireAny(PlanFeature.WINDOW)),
             createPhase(Trigger.JOIN_OR_EXPAND, PRUNE_COLUMNS, runAlways(PlanJoins::new)));
 
     /** The other rules that choose by estimates. */

@@ -1,7 +1,5 @@
 package io.nyala.function.library.number;
 
-import java.math.RoundingMode;
-import io.nyala.function.kernel.QuotientComparison;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.function.CoercionContext;
@@ -16,6 +14,7 @@ import io.nyala.function.kernel.DecimalKernels;
 import io.nyala.function.kernel.FloatKernels;
 import io.nyala.function.kernel.IntegerKernels;
 import io.nyala.function.kernel.PrimitiveKernels;
+import io.nyala.function.kernel.QuotientComparison;
 import io.nyala.function.kernel.RowFunction;
 import io.nyala.function.kernel.RowKernel;
 import io.nyala.function.kernel.ScalarKernel;
@@ -28,6 +27,7 @@ import io.nyala.function.registry.FunctionCatalog;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -136,12 +136,15 @@ public final class ArithmeticFunctions {
                 .bindKernel(site -> DecimalKernels.bindDivision(site, -1, RoundingMode.HALF_UP));
         FUNCTIONS
                 .declareStable(
-                        "$round_quotient(numeric, numeric, int4, text) numeric", "round(first / second, n) for a constant n and the name of a RoundingMode.")
+                        "$round_quotient(numeric, numeric, int4, text) numeric",
+                        "round(first / second, n) for a constant n and the name of a RoundingMode.")
                 .markInternal()
-                .bindKernel(site ->
-                        DecimalKernels.bindDivision(site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2))), RoundingMode.valueOf((String) requireNonNull(site.findLiteral(3)))));
+                .bindKernel(site -> DecimalKernels.bindDivision(
+                        site, Math.toIntExact((Long) requireNonNull(site.findLiteral(2))), RoundingMode.valueOf((String)
+                                requireNonNull(site.findLiteral(3)))));
         FUNCTIONS
-                .declareStable("$compare_quotient(numeric, numeric, numeric) int4", "The sign of first / second - third.")
+                .declareStable(
+                        "$compare_quotient(numeric, numeric, numeric) int4", "The sign of first / second - third.")
                 .markInternal()
                 .bindKernel(QuotientComparison::new);
         FUNCTIONS

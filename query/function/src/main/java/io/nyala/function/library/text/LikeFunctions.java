@@ -1,7 +1,5 @@
 package io.nyala.function.library.text;
 
-import java.util.Map;
-import java.util.HashMap;
 import static io.nyala.common.SqlState.INVALID_ESCAPE_SEQUENCE;
 
 import io.nyala.common.NyalaException;
@@ -22,7 +20,9 @@ import io.nyala.vector.BytesVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** LIKE and ILIKE. */
 public final class LikeFunctions {
