@@ -123,6 +123,9 @@ One file per design decision: the problem, every option with its figures, and wh
 - [What the memory limit missed](query-memory.md)
 - [One budget, and a collector that does not look like a failure](memory-budget.md)
 - [Frozen tables, one-word sums and the partitioner](aggregation-tables.md)
+- [Reusing the arrays of a scan, and what else made operators cheaper](batch-reuse.md)
+- [Filters on bit-packed ids](encoded-filters.md)
+- [Distinct keys as bitmaps](distinct-bitmaps.md)
 - [A top-N of groups without its shuffle](top-groups.md)
 - [Duplicate keys in a join's build side](join-duplicates.md)
 - [Encoding a large result](result-encoding.md)

@@ -74,7 +74,7 @@ and 8 in a worker, so we assume that the batches of the scan and the exchange ev
 Not built:
 
 - States beside keys, which we estimate at 5 ns.
-- Reuse of batches. They are immutable and may be retained, so this needs an ownership rule in every operator.
+- Reuse of batches. They are immutable and may be retained, so this needs an ownership rule in every operator. [Scans now have one](batch-reuse.md).
 - Sub-partitions at the sender. With 250 receivers and 64 partitions each, a sender has about 100 rows for each.
 
 ## Later: the size of final tables
