@@ -44,3 +44,41 @@ The store's bandwidth is that of 32 threads which fetch ranges of 8 MiB and disc
 
 In the last row the wide scan reaches 67% of the store, and uses 6.2 s of processor time in 2.4 s on three cores, about 60% of it in query threads. So the processors bound it.
 Query 6 reaches 42%. It lasts 0.8 s, with requests of 0.8 MB in dependent rounds, and its limit was not isolated. Up to 5% of the requests were hedged, because a saturated store is slow for all of them.
+
+### Narrow cold scans
+
+**The limit** was the store's cost per request. With the same setup and a new delay proxy, a plain client got 830 MB/s for ranges of 8 MiB, 580 for 2.1 MB, 340 for 0.8 MB and 120 for 0.2 MB.
+Query 6 sent 331 requests for 128 row groups, and got 330 MB/s.
+
+| Change | Requests | Downloaded | Time, one run each |
+|---|---|---|---|
+| None | 331 | 241 MB | 0.73 s |
+| Gaps of up to 1 MiB are read over, as long as they total a quarter of the requested bytes | 254 | 267 MB | 0.70 s |
+| Also no probe of the filter's columns unless it can save 1 MiB per request, and no download of a gap alone | 128 | 266 MB | 0.51 s |
+
+The last two were not measured apart. A fixed gap of 1 MiB was not built, since it could multiply the cached bytes of two small columns by ten.
+
+Three alternating runs, each in a new JVM after 30 queries, at load averages of 30 to 99. Values are medians, and MB/s count the 241 MB that query 6 needs.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| The store, MB/s | 938 | 873 | 932 |
+| Query 6 before | 287, 31% | 349, 40% | 301, 32% |
+| Query 6 after | 536, 57% | 430, 49% | 524, 56% |
+| All columns before | 368, 39% | 472, 54% | 439, 47% |
+| All columns after, with the same 352 requests | 562, 60% | 397, 45% | 499, 54% |
+
+During query 6 the store's core is now 82 to 93% busy. The wide scan keeps the worker's three cores 93 to 95% busy, so it varies with the machine's load.
+Reaching 90% would need requests that span row groups, and so the columns between them, and more cores.
+
+### Cached, over S3
+
+One worker with four cores and an 8 GB heap read the same files as native tables and through a minimal S3 server, alternating for each query, with equal results. The load average was about 41.
+
+| Round, after two | Native | External |
+|---|---|---|
+| 3 | 16.31 s | 15.24 s |
+| 4 | 15.77 s | 14.94 s |
+| 5 | 15.83 s | 14.89 s |
+
+The difference is query 9, with 2.60 s against 1.49 s; its plans were not compared. The worst ratio is that of query 16, with 0.16 s against 0.19 s.

@@ -2,6 +2,7 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,6 +125,17 @@ class LoadJsonAndOrcTest extends LoadTestBase {
                 {"b":true,"i1":-1,"i4":2,"i8":3,"f":0.5,"d":-12.34,"s":"Åbo","bytes":"\\\\x61","day":"1500-01-02","seen":"2026-07-01T23:00:00.123456",\
                 "list":[1,null],"tags":{"k":2},"gps":{"lat":1.5},"k":1}""");
         assertThat(query("SELECT count(*), count(gps), count(list) FROM t")).containsExactly("2|1|1");
+    }
+
+    /** pyarrow has written this file. */
+    @Test
+    @KnownBug(id = "lake-485", failure = "the load of a negative fraction")
+    void loadsOrcTimestampBefore1970WithAFraction() throws Exception {
+        assertThat(runLoad(Path.of("src/test/resources/orc/before-1970.orc"), "--create")
+                        .output())
+                .as("the load of a negative fraction")
+                .contains("Loaded 1 rows");
+        assertThat(query("TABLE t")).containsExactly("1969-12-31 23:59:59.5");
     }
 
     /** pyarrow has written this file. */

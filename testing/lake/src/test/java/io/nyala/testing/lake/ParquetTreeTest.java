@@ -88,6 +88,18 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
+    @KnownBug(id = "lake-486", failure = "the refresh after the first values")
+    void columnWithoutATypeTakesThatOfItsFirstValues() throws Exception {
+        Files.copy(Path.of("src/test/resources/null-column.parquet"), directory.resolve("a.parquet"));
+        execute(formatCreate("e"));
+        writeParquet(directory.resolve("b.parquet"), "SELECT 2 AS id, 5 AS weight");
+        assertThat(catchThrowable(() -> execute("REFRESH TABLE e")))
+                .as("the refresh after the first values")
+                .isNull();
+        assertThat(queryRows("SELECT sum(weight) FROM e")).containsExactly("5");
+    }
+
+    @Test
     void refreshWarnsOfIgnoredDirectoriesAndOfAnEmptyLocation() throws Exception {
         writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
         execute(formatCreate("e"));
