@@ -82,6 +82,17 @@ So placement is the bound there: files were placed at random, and one disk held 
 A scan requests dozens of reads at once, and its first six had taken turns with each small read of the lookup. The lookup's own 16 seeks take 115 ms on one disk. On the striped array its maximum was then 266 and 363 ms,
 at a load average of 25. Writers do not know the table's id, so a hash of the column names stands for it. Repaired files share one round-robin.
 
+**A target of 25 ms.** The maxima above exceeded 250 ms. Each row has three rounds on four shared cores, or is from an idle machine.
+
+| Change | Striped: maximum; eight scans | 12 directories: maximum | Striped: a later single scan |
+|---|---|---|---|
+| Before | 225 to 251 ms; 944 to 1,014 MB/s | 221 to 265 ms | |
+| 25 ms instead of 40 when contended | 172 to 292 ms; 801 to 871 MB/s | 204 to 208 ms | |
+| Any two accounts contend, and the depth falls at once (idle machine) | 153 to 204 ms; 669 to 777 MB/s | 212 to 219 ms | 921 to 1,115 ms |
+| 25 ms for 128 reads and 40 ms up to 512, instead of 25 ms for 1,000 | 138 to 235 ms; 683 to 724 MB/s | | 830 ms |
+
+So concurrent scans of an array lose 28% of their throughput.
+
 ## Disk waits in scheduling
 
 A coordinator cannot know which files are cached, so an estimate of cold bytes would be a guess. Instead the measured backlog of the disk queues counts in a worker's load.
@@ -96,6 +107,9 @@ Three workers had one emulated hard disk each, one of them optionally at 30 MB/s
 
 The preferred replica helps one busy coordinator, and hurts the usual case. It is in the commit "Prefer one replica for narrow queries under disk pressure", which the next one reverts.
 With one coordinator, the second row moves all queries from one worker to another, hence its p99. Large clusters add noise against that; none was measured.
+
+The backlog at first counted only up to the load of long queries, so it never caused shedding. Now only the queries that have read over 256 MiB are bounded.
+That has unit tests, and no run on 40 workers with saturated disks.
 
 ## Buffers
 

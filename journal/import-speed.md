@@ -26,6 +26,17 @@ since two files of one name and size might differ.
 **The aim of 200 MB/s is not met.** Of the remaining time, decompression has 32%, SHA-256 and CRCs about 10%, the kernel 10%, the sketch's hash 9% and the hash of strings 7%. Load labels depend on the last,
 and stored sketches on the one before. One thread still inspects a whole file.
 
+**Dictionaries and the sketch.** A dictionary entry is now validated, hashed and tested once per chunk instead of once per batch, and the sketch's hash runs in loops that the compiler can vectorize.
+The two were measured only together, with `bin/benchmark import --files 6`, whose files are from DuckDB. The first round, which compiles code, is omitted.
+
+| | Snappy, copy | Snappy, `MOVE` | Zstandard, copy | Zstandard, `MOVE` |
+|---|---|---|---|---|
+| Before, on an idle machine | 122 to 136 | 131 to 166 | 90 to 110 | 98 to 119 |
+| Before, on four shared cores with a profiler | 104 to 106 | 121 to 130 | 78 to 84 | 82 to 86 |
+| After, likewise | 135 to 177 | 164 to 180 | | |
+
+Zstandard's decompression alone takes about a third of the time of its files.
+
 ## Many small tables
 
 Eight workers on four cores and a tmpfs, with C1 code, at a load average of 63, before the changes below:

@@ -11,7 +11,7 @@ Yet the same 50 MiB/s took three quarters of a one-core worker on a virtual netw
 |---|---|---|
 | Default rate | 50 MiB/s per disk, which is half of 10 Gbit/s with 12 | A higher constant, which would saturate a single disk |
 | Yielding to queries | Sources and verifications read 2 MiB at a time in the disk queue's last lane. While queries run, sender and receiver get 24 MiB/s per free processor, and at least 6 per processor | Feedback from the process's processor time: the network's cost is partly outside the process |
-| Size of a unit | A set is split into units of ten minutes if one change can take a quarter of a unit | Units of 50 GB for all sets. A ring's set has a few files in each of thousands of manifests, so one repair would make every node rewrite about 100,000 manifests (computed). The 32 neighbours' links bound it at 20 minutes anyway, against 27 |
+| Size of a unit | A set is split into units of ten minutes if it has over 4.7% of its leader's bytes | Units of 50 GB for all sets. A ring's set has a few files in each of thousands of manifests, so one repair would make every node rewrite about 100,000 manifests (computed). The 32 neighbours' links bound it at 20 minutes anyway, against 27 |
 | Targets | Each leader assigns all sets that need repair, and skips targets that an earlier set has | A hash per set: two of 24 sets share one of 250 targets in two repairs of three, which doubles the time |
 | Concurrency | Up to 64 moves per leader, planned again each second | Batches of eight, in which a balancing move of hours delayed that leader's repairs |
 | Balancing | One move per target, from the volumes that running moves will leave, among the available workers | |
@@ -31,10 +31,34 @@ rate, which is 10.6 h for 24 TB and 600 MiB/s. A checksum over all rows was righ
 | Balancing onto three, to 70% of the mean | 139 s | 0.656 | 7.0 h |
 
 All 22 and 24 sets had different targets, and each repair lasted as long as its largest set, which had 12.1% and 7.7% of the files. With 28 workers, rings share triples and 30 writes fill them
-unevenly. On 250, `RepairPlannerTest` finds 24 sets with 24 targets, which gives 27 minutes if they are equal. **A ring's set with over 9% of a worker takes more than an hour, and is not split.**
+unevenly. On 250, `RepairPlannerTest` finds 24 sets with 24 targets, which gives 27 minutes if they are equal. Such sets were [not split](bugs/storage-441-thinly-spread-set-is-not-split.md) then.
 
 The sources were not limited at that rate. With `repair-rate = 600m`, three workers on four cores and a tmpfs refilled 6.1 GB at 457 and 548 MB/s, at a load average of 100.
 A refill in 12 hours needs 556 MB/s. No run has used real disks at that rate.
+
+## 250 workers
+
+The transfer layers and reconcilers of 250 workers in 10 racks ran in one process, over loopback connections, with one shared metadata state and no queries. There were 400,000 files of 4 KiB,
+and senders and receivers had 20 KiB/s. A temporary build scaled the duration of a unit and of a batch and the entries of a split, and raised the timeout of a chunk and the sender's longest wait.
+Three workers died in turn, in one run per column. The times are for 24 TB at 600 MiB/s.
+
+| Largest set | Splits | Random source | The source with the fewest running transfers |
+|---|---|---|---|
+| 4.5% | 0 | 40 min | 34 min |
+| 7.6% | 7 | 46 min | 38 min |
+| 11.1% | 12 | 52 min | 50 min |
+
+## Refill beside queries
+
+At 24 MiB/s per free processor, 32 half-busy processors allow 378 MiB/s. So processors beyond the first now count twice. A receiver also computes the checksums as it writes, instead of reading the copy again.
+These runs of `bin/benchmark refill` have three workers with 12 emulated hard disks each, and only cold queries.
+
+| | Refill | p99 before, during |
+|---|---|---|
+| Idle machine, with the second read; 30 queries a second, which saturate the disks. A third run reached its timeout | 326; 318 MB/s | 4.2, 6.6 s; 4.9, 5.5 s |
+| Four cores that count as 32, at a load average above 100; 10 queries a second | 668 MB/s | 620, 931 ms, of 131 and 196 queries |
+
+These rates are too high: the timer started some seconds after the copying, and `repair-rate` was 629 MB/s. The benchmark now counts from the worker's start, and has not been run since.
 
 ## Queries during a restoration
 
