@@ -142,6 +142,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Admission without a central queue](admission.md)
 - [Equal shares for roles](fair-shares.md)
 - [The path of a small query on a mostly idle coordinator](small-query-path.md)
+- [When methods reach C1 and C2](compiler-tiers.md)
+- [A query's cost outside its operators](fixed-costs.md)
 - [Scheduling heavy queries at scale 10](heavy-queries.md)
 - [Which reads an overloaded cluster refuses](shedding-by-cost.md)
 - [Failures that last](lasting-failures.md)

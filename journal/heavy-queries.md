@@ -49,7 +49,15 @@ Changes 4 and 5 (`28cf0e96`) were later timed against their parent in the same w
 | Drill-down, p99 | 454, 653, 2,691* | 3,161*, 1,615, 3,545* |
 
 **That commit makes sweeps three to six times slower near saturation, and gains heavy queries little.** In the model below, change 4 alone hardly affects sweeps, so we suspect change 5, which admits more heavy queries to the batch lane.
-The longer overtaking below addresses that queue, but this slice has not been run with it. If sweeps still suffer, remove `MERGED_INPUT_DIVISOR`.
+The longer overtaking below addresses that queue.
+
+With it, change 5 showed no such cost. One slice of three workers at scale 10, on a shared machine, alternated `MERGED_INPUT_DIVISOR` between 1 and 4 every 25 s. No query of these runs failed, and under 1% of the answers were checked.
+The workers were still warming up, which favors the later value, 4. Change 4 was on throughout, and 16 workers were not run again.
+
+| Sweep p50, ms | 1 | 4 |
+|---|---|---|
+| 200 queries/s, 63 to 83% busy | 167, 195, 142 | 160, 152, 70 |
+| 260 queries/s, 87 to 97% busy | 4,381, 5,550, 1,326 | 2,304, 4,635, 1,078 |
 
 ## Later changes
 
