@@ -114,6 +114,35 @@ class AggregationTest {
     }
 
     @Test
+    void boundsTheMemoryOfBitmapsOfDifferentColumns() {
+        assumeTrue(mode == SpillMode.IN_MEMORY);
+        List<PlanNode> inputs = new ArrayList<>();
+        for (int denseColumn = 0; denseColumn < 2; denseColumn++) {
+            PlanNode series = engine.createSeries(500_000);
+            List<Expression> keys = new ArrayList<>(List.of(new Literal(-1L, DataType.BIGINT)));
+            keys.add(denseColumn, series.getOutputColumns().getFirst());
+            inputs.add(new PlanNode.Project(series, createKeyPair(), keys));
+        }
+        PlanNode union = new PlanNode.UnionAll(
+                inputs, inputs.stream().map(PlanNode::getOutputColumns).toList(), createKeyPair());
+        PlanNode distinctKeys =
+                new PlanNode.Aggregate(union, union.getOutputColumns(), List.of(), AggregateStep.SINGLE);
+        PlanNode plan = new PlanNode.Aggregate(
+                distinctKeys, List.of(), List.of(engine.createCall("count")), AggregateStep.SINGLE);
+        CollectingSink sink = new CollectingSink(1);
+        QueryHandle query = engine.getEngine()
+                .startQuery(List.of(TestEngine.assignPlan(plan, Map.of(), sink, 1)), TestEngine.CONTEXT);
+        query.getCompletionFuture().join();
+        assertSameRows(sink.getRows(0, List.of(DataType.BIGINT)), List.of(createRow(1_000_000L)));
+        assertThat(query.getStatistics().sumCounter("bitmaps")).isEqualTo(2);
+        assertThat(query.getStatistics().peakMemoryBytes()).isLessThan(128 << 20);
+    }
+
+    private List<Column> createKeyPair() {
+        return List.of(engine.createColumn(DataType.BIGINT), engine.createColumn(DataType.BIGINT));
+    }
+
+    @Test
     void flushesFullTablesOfClusteredKeys() {
         for (int instanceCount : new int[] {1, 0}) {
             assertSameRows(
