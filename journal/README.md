@@ -106,6 +106,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The query cache](query-cache.md)
 - [Plans that survive wrong estimates](adaptive-joins.md)
 - [Rollups](rollups.md)
+- [Rollups of two tables](join-rollups.md)
 - [Automatic rollups](automatic-rollups.md)
 - [Indexes](indexes.md)
 - [Materialized views](materialized-views.md)

@@ -14,6 +14,7 @@ The scheduler and admission treat such a scan as uncovered, since it may be.
 
 **Cost without repeats.** The worst case is the smallest eligible query: 1.2 million rows, with a new constant inside its aggregate each time. On four workers with a load average of 50, three alternating runs gave
 16.1, 16.5 and 15.8 processor ms without proposals, and 16.9, 16.9 and 15.5 with them: 1.8% more, within the noise. An earlier series, during which the code was still getting faster and proposals always ran first, gave 6%.
-A profile had 1.6% in deriving the proposal and 1.7% in sending it as a request. It has since become a one-way message, which was not measured.
+A profile had 1.6% in deriving the proposal and 1.7% in sending it as a request. It has since become a one-way message.
+Below 4 million rows, a statement now proposes with a probability of its rows over that number, and its processor time counts inversely. The same kind of query then cost 2.4, 2.8, 0.9 and 1.6% more, in four series of about 1,200 pairs that alternated every 20 queries.
 
-**Not done.** Shapes with equal keys and different measures are not merged. A rollup whose entries all exceed the size limit stays while it is matched. The freight mix has not been run with automatic rollups.
+**Not done.** Shapes with equal keys and different measures are not merged. A rollup whose entries all exceed the size limit stays while it is matched.

@@ -34,7 +34,28 @@ Lists are keyed by a file's content, and cover at most 2^20 rows each, which bou
 - Upserts from `VALUES` got no key query, because the join with 2 rows was estimated at the size of the table. An index now overrides that estimate.
 - The first test passed with the offset of a second list removed, because its table had no file that large. It now imports one.
 
-## Limits
+## Large tables
 
-A run has at most 4 million postings, since it is sorted in the heap, and a lookup reads each run of its shard: 10 to 20 at scale 10. An owner has an entry per file of the table, and passes over them after each change, at most once a second.
-Hence the limit of 250,000 files. A merge that streams to disk and coverage by ranges of files would lift both.
+The first version was limited to 250,000 files.
+
+| Limit | Change |
+|---|---|
+| A run had at most 4 million postings, since it was sorted in the heap, and a lookup read each run | A run has segments by hash range, and a merge writes one at a time. Each run ends larger than all smaller ones together, up to 262,144 files per run |
+| An owner had about 300 bytes per file in hash maps | Sorted arrays, with 44 |
+| It passed over all files after each change | Coverage is kept per manifest, and computed for new ones. Runs are searched for removed files only after a quarter of the entries have been replaced |
+| A response had an entry per manifest | Only for those with a key or an uncovered file |
+
+The request still names each manifest, which would be 160 KB for one table of 20 million files. Digests over groups of manifests would bound that, and were not built. No table of more than 250,000 files has been indexed.
+
+A hash over several columns would serve only queries that give all of them, so each column is indexed alone. A pair of columns that is selective only together is not served.
+
+## New files
+
+On the fleet at scale 1, lookups had a p99 of 30 ms alone and 1,382 ms in the live mix. Holders and owners each polled once a second, so every lookup scanned the files of the last upserts on many workers.
+Owners now start at the commit, and a holder builds a missing list within their request. Rollups, lists and shards have a thread each, since an owner waits for other workers. 
+On four workers, the time from a commit's acknowledgement to its coverage fell from between 276 and 1,083 ms to between 39 and 110 ms, over 12 commits each. A slice of 6 workers beside upserts showed no gain in latency, since even its uncovered lookups are narrow.
+
+## Size
+
+All three holders kept a file's list, which was 60% of the index. Keeping none would make the loss of one shard a scan of the whole column. Now one holder keeps it, and the others build it on request.
+The derived files of a slice of 6 workers fell from 98 and 116 MB to 52 MB.

@@ -11,7 +11,7 @@
 | **Groups per file, on each of its holders** | Built. The key is that of the query cache, so exactness needs no protocol, and backup scans find a rollup too |
 
 Freight files have 131,072 rows, so the reduction per file bounds the gain: 22 rows per group for depots and 10 for lanes. Three dashboards, all drill-downs and the heavy queries have
-about one row per group or join two fact tables, and no rollup helps them. Groups per partition are the next step for those.
+about one row per group or join two fact tables, and no rollup of one table helps them. [join-rollups.md](join-rollups.md) continues from there.
 
 One Parquet file per entry would cost about 100 µs to open, as much as a third of the scan that it replaces for a sensor file. Entries are instead batches in the exchange's encoding, packed into files
 of up to 8 MiB with a footer. Nothing is synced. An entry is verified whole before its first row is emitted, so a damaged one is replaced by a scan within the same attempt; failing the attempt would have used up the retries if several workers had damage.

@@ -20,8 +20,17 @@ public interface DerivedData {
         return false;
     }
 
-    /** Receives an automatic rollup that would have made an aggregate much cheaper. */
-    default void proposeRollup(Rollup rollup) {}
+    /** Returns a random number from 0 to 1, which is the same for all calls of the statement. */
+    default double getSamplingDraw() {
+        return 0;
+    }
+
+    /**
+     * Receives an automatic rollup that would have made an aggregate much cheaper.
+     *
+     * @param probability the share of such statements that propose it
+     */
+    default void proposeRollup(Rollup rollup, double probability) {}
 
     /** Receives the reason for which an aggregate over the table of rollup cannot use it. */
     default void recordMismatch(Rollup rollup, Supplier<String> reason) {}

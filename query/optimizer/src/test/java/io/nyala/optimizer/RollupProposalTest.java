@@ -71,7 +71,7 @@ class RollupProposalTest {
             }
 
             @Override
-            public void proposeRollup(Rollup rollup) {
+            public void proposeRollup(Rollup rollup, double probability) {
                 proposals.add(rollup);
             }
         };

@@ -4,10 +4,9 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.Rollup;
 import io.nyala.runtime.setting.SessionSettings;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
@@ -21,7 +20,8 @@ public final class DerivedDataUsage {
     final boolean triesMissedRollups = ThreadLocalRandom.current().nextInt(STATEMENTS_PER_RETRY) == 0;
 
     final Map<String, Supplier<String>> notesByPrefix = new TreeMap<>();
-    final Set<Rollup> proposals = new HashSet<>();
+    final double samplingDraw = ThreadLocalRandom.current().nextDouble();
+    final Map<Rollup, Double> probabilitiesByProposal = new HashMap<>();
 
     private final DerivedDataService service;
 
@@ -43,10 +43,11 @@ public final class DerivedDataUsage {
 
     /** Call it after a plan has run. cpuNanos gives the statement's processor time, which a cached result does not add to. */
     public void sendProposals(LongSupplier cpuNanos) {
-        AdvisorService advisor = proposals.isEmpty() ? null : service.findAdvisor();
+        AdvisorService advisor = probabilitiesByProposal.isEmpty() ? null : service.findAdvisor();
         if (advisor != null && cpuNanos.getAsLong() > 0) {
-            proposals.forEach(rollup -> advisor.sendProposal(rollup, cpuNanos.getAsLong() / proposals.size()));
+            probabilitiesByProposal.forEach((rollup, probability) -> advisor.sendProposal(
+                    rollup, (long) ((double) cpuNanos.getAsLong() / probability / probabilitiesByProposal.size())));
         }
-        proposals.clear();
+        probabilitiesByProposal.clear();
     }
 }

@@ -51,8 +51,13 @@ record StatementDerivedData(
     }
 
     @Override
-    public void proposeRollup(Rollup rollup) {
-        usage.proposals.add(rollup);
+    public double getSamplingDraw() {
+        return usage.samplingDraw;
+    }
+
+    @Override
+    public void proposeRollup(Rollup rollup, double probability) {
+        usage.probabilitiesByProposal.put(rollup, probability);
     }
 
     @Override

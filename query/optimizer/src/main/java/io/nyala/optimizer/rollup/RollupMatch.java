@@ -14,7 +14,6 @@ import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
 import io.nyala.optimizer.partition.PartitionPruner;
-import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Plans;
@@ -74,12 +73,12 @@ final class RollupMatch {
     /** What the new scan evaluates for each row of a file that the rollup does not cover. */
     private final Set<Expression> evaluatedExpressions = new HashSet<>();
 
-    RollupMatch(Rollup rollup, FactPath path, PlanningState state) {
+    RollupMatch(Rollup rollup, FactPath path, PlanningContext context, PartitionPruner pruner) {
         this.rollup = rollup;
         this.definition = rollup.definition();
         this.path = path;
-        this.context = state.context();
-        this.pruner = state.pruner();
+        this.context = context;
+        this.pruner = pruner;
         translator = new KeyTranslator(definition, this::useKey, context.evaluationContext());
     }
 

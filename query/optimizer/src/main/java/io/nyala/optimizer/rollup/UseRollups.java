@@ -4,6 +4,7 @@ import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.OptionalRule;
+import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.AggregateRollup;
@@ -24,7 +25,9 @@ import java.util.function.Supplier;
 
 /** Computes aggregates from the rollups of the scanned tables. See docs/rollups.md. */
 public final class UseRollups implements OptimizerRule {
-    /** A proposal takes about 1% of the time of scanning this many rows. */
+    /** A proposal takes about 1% of the time of scanning this many rows, so only a sample of the smaller scans makes one. */
+    private static final double MIN_UNSAMPLED_ROW_COUNT = 4_000_000;
+
     private static final long MIN_PROPOSED_ROW_COUNT = 1_000_000;
 
     private static final double MIN_PROPOSED_REDUCTION = 6;
@@ -85,7 +88,7 @@ public final class UseRollups implements OptimizerRule {
             try {
                 return PlanTraversal.replaceInput(
                         results,
-                        new RollupMatch(candidate.rollup, candidate.path, state)
+                        new RollupMatch(candidate.rollup, candidate.path, state.context(), state.pruner())
                                 .rewriteAggregate(grouping, candidate.reductionLog2));
             } catch (MismatchException e) {
                 reasonsByRollup.put(candidate.rollup, e.reason);
@@ -123,8 +126,11 @@ public final class UseRollups implements OptimizerRule {
                 return false;
             }
             Rollup rollup = new Rollup("", definition);
-            new RollupMatch(rollup, path, state).rewriteAggregate(grouping, 0);
-            derivedData.proposeRollup(rollup);
+            // The column ids of the plan, and so its cache key, must not depend on the sampling.
+            PlanningContext context =
+                    state.context().withAllocator(state.getAllocator().createCopy());
+            new RollupMatch(rollup, path, context, state.pruner()).rewriteAggregate(grouping, 0);
+            derivedData.proposeRollup(rollup, getProposalProbability(path.scan));
             return true;
         } catch (MismatchException _) {
             // For example, a range of times does not consist of whole days.
@@ -169,7 +175,12 @@ public final class UseRollups implements OptimizerRule {
         }
         PrunedScan files = state.pruner().pruneScan(scan);
         return files.getRowCount() >= MIN_PROPOSED_ROW_COUNT
-                && !files.getTable().isTemporary();
+                && !files.getTable().isTemporary()
+                && derivedData.getSamplingDraw() < getProposalProbability(scan);
+    }
+
+    private double getProposalProbability(TableScan scan) {
+        return Math.min(1, (double) state.pruner().pruneScan(scan).getRowCount() / MIN_UNSAMPLED_ROW_COUNT);
     }
 
     private List<Rollup> listRollups(TableScan scan) {
