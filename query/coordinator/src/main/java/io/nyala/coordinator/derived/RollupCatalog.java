@@ -1,5 +1,7 @@
 package io.nyala.coordinator.derived;
 
+import java.lang.ref.WeakReference;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.NyalaException;
@@ -30,11 +32,11 @@ public final class RollupCatalog {
     /** @param rollup null if the query has become invalid, for the reason in error */
     record Derivation(@Nullable Rollup rollup, String error) {}
 
-    /** The Key does not cover a second table, so a failure holds only for its metadataVersion. */
-    private record CachedDerivation(Derivation derivation, long metadataVersion) {
+    /** The Key does not cover a second table, so a failure holds only for its snapshot. That of a transaction has no version of its own. */
+    private record CachedDerivation(Derivation derivation, WeakReference<MetadataSnapshot> source) {
         boolean isValid(MetadataSnapshot snapshot) {
             if (derivation.rollup == null) {
-                return metadataVersion == snapshot.getVersion();
+                return source.refersTo(snapshot);
             }
             JoinedScan joined = derivation.rollup.definition().joined();
             return joined == null || AutomaticRollups.hasColumns(joined.scan(), snapshot);
@@ -60,7 +62,7 @@ public final class RollupCatalog {
         Key key = new Key(object, table.getColumns());
         CachedDerivation cached = derivations.getIfPresent(key);
         if (cached == null || !cached.isValid(snapshot)) {
-            cached = new CachedDerivation(computeDerivation(snapshot, object, table), snapshot.getVersion());
+            cached = new CachedDerivation(computeDerivation(snapshot, object, table), new WeakReference<>(snapshot));
             derivations.put(key, cached);
         }
         return cached.derivation;
