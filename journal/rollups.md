@@ -39,7 +39,8 @@ Grouping sets did not match at first. The guess was that `Expand` reuses column 
 Giving each run of the first key its own batch, and decoding states only for batches that pass the filter, gave 0.21 (16.6 against 78.5 ms, under more load); the target was 0.20. The lane query, which has no filter on the table, stayed at 0.20.
 With 2 s of warm-up instead of 25 s the depot query measured 0.36, so short runs mislead.
 
-In the slice, `INSERT` took 106 to 161 ms at the median with rollups used and 122 to 146 ms with them unused. They were maintained in both, so the cost of maintenance to loads has not been measured; no write waits for it.
+In the slice, `INSERT` took 106 to 161 ms at the median with rollups used and 122 to 146 ms with them unused. They were maintained in both, so a later comparison used two tables. Its first series, without a warm-up, gave ratios of 1.35, 1.36, 0.97 and 1.01, and the manual has the second.
+Both tables were still getting faster in the first two rounds of each; the cause of the higher ratios was not isolated.
 
 ## Tests
 

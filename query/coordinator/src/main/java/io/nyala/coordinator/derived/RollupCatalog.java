@@ -1,7 +1,5 @@
 package io.nyala.coordinator.derived;
 
-import java.lang.ref.WeakReference;
-
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.nyala.common.NyalaException;
@@ -13,6 +11,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.Rollup;
 import io.nyala.plan.JoinedScan;
 import io.nyala.plan.rollup.RollupDefinition;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

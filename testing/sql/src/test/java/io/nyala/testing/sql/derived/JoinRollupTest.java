@@ -72,8 +72,8 @@ class JoinRollupTest extends DerivedDataTestBase {
     void followsTheSchemaOfTheSecondTable() throws SQLException {
         execute(CREATE_TOTALS);
         execute("BEGIN; DROP TABLE facts; SELECT sum(fee) FROM scans; ROLLBACK");
-assertCovered(TOTALS);
-execute("ALTER TABLE facts RENAME price TO cost; ALTER TABLE facts ADD price int");
+        assertCovered(TOTALS);
+        execute("ALTER TABLE facts RENAME price TO cost; ALTER TABLE facts ADD price int");
         assertCovered("SELECT sum(cost)" + ROWS);
         checkResult(TOTALS);
         execute("ALTER TABLE facts ALTER cost TYPE numeric(20,2)");
