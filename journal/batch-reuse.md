@@ -33,6 +33,8 @@ give the final time over that with one change disabled.
 **The mean query takes a quarter less, not half.** The last line is 78 and 58 ns per scanned row, and `top_customers` 45 and 33.
 Of nine other queries on the same tables, a distinct count of sparse pairs was unchanged, and a filtered top-N took 0.88, 1.00 and 1.11 of its time in three runs. The others took 0.39 to 0.93.
 
+The fleet gained less. In one run of `68452ec4` at 150 queries/s, Heavy took 19 s of processor time instead of 22, and the query threads 31% of a core instead of 34. The two runs were on separate fleets.
+
 ## Who owns an array
 
 | Option | Verdict |
