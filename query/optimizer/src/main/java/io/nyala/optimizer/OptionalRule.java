@@ -39,9 +39,6 @@ public enum OptionalRule {
     FILTER_TOP_GROUPS,
     GATHER_SMALL_INPUTS,
     DISTRIBUTE_SORTS,
-    // Listing one of these two prototypes in disabled_optimizer_rules turns it on.
-    USE_FREQUENT_VALUES,
-    TRANSFER_FILTERS,
     SAMPLE_JOINS,
     REVISE_JOINS,
     SPREAD_FREQUENT_KEYS,

@@ -1,6 +1,5 @@
 package io.nyala.optimizer.estimate;
 
-import io.nyala.optimizer.OptionalRule;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
@@ -200,7 +199,7 @@ public final class CardinalityEstimator {
                 columns.putEstimate(column.column(), hideRange(column, columns.estimateExpression(column.column())));
             }
         }
-        double selectivity = (!context.isEnabled(OptionalRule.USE_FREQUENT_VALUES) ? FrequentValues.computeFactor(scan.tableName().toString(), conjuncts, columns) : 1) * FilterSelectivity.applyScanConjuncts(conjuncts, columns, (double) pruned.getRowCount());
+        double selectivity = FilterSelectivity.applyScanConjuncts(conjuncts, columns, (double) pruned.getRowCount());
         double fileRowCount = (double) files.getRowCount();
         double rowCount =
                 Math.min(fileRowCount, (double) pruned.getRowCount() * selectivity) * corrections.getFactor(scan);

@@ -1,6 +1,5 @@
 package io.nyala.optimizer.planner;
 
-import io.nyala.optimizer.join.TransferFilters;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.join.DeduplicateBuildSides;
@@ -174,7 +173,6 @@ final class OptimizerPasses {
                             .requireAny(PlanFeature.EXPAND),
                     runIfEnabled(OptionalRule.AGGREGATE_EAGERLY, AggregateEagerly::new),
                     runIfEnabled(OptionalRule.CHOOSE_BUILD_SIDES, ChooseBuildSides::new),
-                    runAlways(TransferFilters::new),
                     runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new)
                             .requireAny(PlanFeature.NON_INNER_JOIN),
                     runIfEnabled(OptionalRule.REDUCE_ASOF_INPUTS, ReduceAsofInputs::new)
