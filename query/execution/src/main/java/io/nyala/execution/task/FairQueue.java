@@ -68,7 +68,15 @@ final class FairQueue<T> {
     /** The processor time of the slices since the last poll. Threads that the operating system starves repay no more than that. */
     private long busyNanos;
 
+    private final int backlogQueryCount;
+
     FairQueue(long nowNanos) {
+        this(nowNanos, Integer.MAX_VALUE);
+    }
+
+    /** @param backlogQueryCount a role with more waiting queries runs its short ones oldest first */
+    FairQueue(long nowNanos, int backlogQueryCount) {
+        this.backlogQueryCount = backlogQueryCount;
         lastPollNanos = nowNanos;
     }
 
@@ -79,7 +87,7 @@ final class FairQueue<T> {
         if (share.throttledCount > 0) {
             throttleEntry(entry, share);
         } else {
-            commonQueue.addQuery(entry, priority, cpuNanos, nowNanos);
+            commonQueue.addQuery(entry, priority, cpuNanos, nowNanos, share.waitingCount > backlogQueryCount);
         }
     }
 
@@ -159,6 +167,11 @@ final class FairQueue<T> {
 
     private void throttleEntry(Entry<T> entry, Share<T> share) {
         share.throttledCount++;
-        share.throttledQueue.addQuery(entry, entry.priority(), entry.cpuNanos(), entry.enqueueNanos());
+        share.throttledQueue.addQuery(
+                entry,
+                entry.priority(),
+                entry.cpuNanos(),
+                entry.enqueueNanos(),
+                share.waitingCount > backlogQueryCount);
     }
 }

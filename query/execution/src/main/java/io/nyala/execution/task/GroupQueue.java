@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * See journal/resource-groups.md. Not thread-safe.
  */
 final class GroupQueue<T> {
+    /** Equal queries that share a thread end together, and leave their group with nothing to run on this worker. */
+    private static final int BACKLOG_QUERY_COUNT = 4;
+
     /** @param roleQueue chooses the query of this slice; null if query has no group */
     private record Slice<T>(T query, @Nullable FairQueue<T> roleQueue) {}
 
@@ -27,7 +30,8 @@ final class GroupQueue<T> {
             slices.addQuery(new Slice<>(query, null), priority, cpuNanos, nowNanos);
             return;
         }
-        FairQueue<T> roleQueue = roleQueuesByGroupId.computeIfAbsent(owner.groupId(), _ -> new FairQueue<>(nowNanos));
+        FairQueue<T> roleQueue = roleQueuesByGroupId.computeIfAbsent(
+                owner.groupId(), _ -> new FairQueue<>(nowNanos, BACKLOG_QUERY_COUNT));
         roleQueue.addQuery(query, priority, cpuNanos, nowNanos);
         RunQueue.Priority groupPriority = new RunQueue.Priority(
                 owner.groupId(), priority.isBackground(), priority.delayNanos(), priority.startNanos());

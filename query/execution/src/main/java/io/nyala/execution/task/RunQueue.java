@@ -20,6 +20,9 @@ final class RunQueue<T> {
     /** Queries of a similar size that share a thread all end late, and hold their memory together. See journal/heavy-queries.md. */
     static final long ORDERED_CPU_NANOS = 1_000_000_000;
 
+    /** Up to this time, a query still overtakes the older ones of its backlogged role. */
+    static final long UNORDERED_CPU_NANOS = 4_000_000;
+
     static final int LONG_LANE_PERIOD = 16;
     static final int BATCH_LANE_PERIOD = 8;
     private static final long DELAY_PER_CPU_NANO = 4;
@@ -63,7 +66,18 @@ final class RunQueue<T> {
         }
     }
 
-    private final Queue<Entry<T>> shortLane = new PriorityQueue<>();
+    /** @param backlog if not null, its oldest query takes the slice in place of query */
+    private record ShortSlice<T>(
+            T query, long dueNanos, @Nullable Queue<Entry<T>> backlog, int roleId)
+            implements Comparable<ShortSlice<T>> {
+        @Override
+        public int compareTo(ShortSlice<T> other) {
+            return Long.signum(dueNanos - other.dueNanos);
+        }
+    }
+
+    private final Queue<ShortSlice<T>> shortLane = new PriorityQueue<>();
+    private final Map<Integer, Queue<Entry<T>>> backlogsByRoleId = new HashMap<>();
     private final Queue<Entry<T>> batchLane = new PriorityQueue<>();
     private final Map<Integer, RoleShare<T>> sharesByRoleId = new HashMap<>();
     /** The usedNanos of the role that was chosen last. */
@@ -74,6 +88,11 @@ final class RunQueue<T> {
     private int batchOvertakingCount;
 
     void addQuery(T query, Priority priority, long cpuNanos, long nowNanos) {
+        addQuery(query, priority, cpuNanos, nowNanos, false);
+    }
+
+    /** @param isBacklogged whether the role's short queries run oldest first. See journal/resource-groups.md */
+    void addQuery(T query, Priority priority, long cpuNanos, long nowNanos, boolean isBacklogged) {
         long dueNanos = nowNanos
                 - Math.min(nowNanos - priority.startNanos(), MAX_AGE_CREDIT_NANOS)
                 + Math.min(cpuNanos * DELAY_PER_CPU_NANO, MAX_DELAY_NANOS);
@@ -82,8 +101,24 @@ final class RunQueue<T> {
         } else if (priority.delayNanos() > 0) {
             batchLane.add(new Entry<>(query, priority.startNanos() + priority.delayNanos()));
         } else {
-            shortLane.add(new Entry<>(query, dueNanos));
+            Queue<Entry<T>> backlog = null;
+            if (isBacklogged && cpuNanos >= UNORDERED_CPU_NANOS) {
+                backlog = backlogsByRoleId.computeIfAbsent(priority.roleId(), _ -> new PriorityQueue<>());
+                backlog.add(new Entry<>(query, priority.startNanos()));
+            }
+            shortLane.add(new ShortSlice<>(query, dueNanos, backlog, priority.roleId()));
         }
+    }
+
+    private @Nullable T pollShortQuery() {
+        ShortSlice<T> slice = shortLane.poll();
+        if (slice == null || slice.backlog() == null) {
+            return slice == null ? null : slice.query();
+        }
+        if (slice.backlog().size() == 1) {
+            backlogsByRoleId.remove(slice.roleId());
+        }
+        return slice.backlog().remove().query();
     }
 
     private void addLongQuery(Entry<T> entry, Priority priority, long cpuNanos) {
@@ -105,8 +140,7 @@ final class RunQueue<T> {
             boolean isBatchTurn =
                     !batchLane.isEmpty() && (shortLane.isEmpty() || ++batchOvertakingCount >= BATCH_LANE_PERIOD);
             batchOvertakingCount = isBatchTurn ? 0 : batchOvertakingCount;
-            Entry<T> entry = (isBatchTurn ? batchLane : shortLane).poll();
-            return entry == null ? null : entry.query();
+            return isBatchTurn ? batchLane.remove().query() : pollShortQuery();
         }
         RoleShare<T> next = null;
         for (Iterator<RoleShare<T>> shares = sharesByRoleId.values().iterator(); shares.hasNext(); ) {

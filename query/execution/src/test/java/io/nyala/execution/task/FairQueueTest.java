@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +35,22 @@ class FairQueueTest {
 
         assertThat(runSlices(20)).containsOnly(light);
         assertThat(Collections.frequency(runSlices(2000), light)).isBetween(900, 1100);
+    }
+
+    @Test
+    void aBackloggedRoleRunsItsOldestShortQueryFirstButNewOnesOvertake() {
+        FairQueue<Long> startTimes = new FairQueue<>(0, 4);
+        for (long startNanos = 10; startNanos > 0; startNanos--) {
+            startTimes.addQuery(
+                    startNanos,
+                    new RunQueue.Priority(1, false, 0, startNanos),
+                    (11 - startNanos) * RunQueue.UNORDERED_CPU_NANOS,
+                    20);
+        }
+        startTimes.addQuery(20L, new RunQueue.Priority(1, false, 0, 20), 0, 20);
+
+        assertThat(Stream.generate(() -> startTimes.pollQuery(20)).limit(8))
+                .containsExactly(20L, 10L, 9L, 8L, 7L, 1L, 2L, 3L);
     }
 
     @Test
