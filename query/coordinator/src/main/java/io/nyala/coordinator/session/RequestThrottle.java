@@ -1,5 +1,8 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.parser.ast.ParsedStatement;
+import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.admission.AdmissionController;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +29,16 @@ final class RequestThrottle {
         this.session = session;
     }
 
-    /** Call it before text is parsed, and before it is executed. */
+    /** An INSERT of a query's rows will wait for the WriteThrottle anyway, and so does that before it is planned. */
+    void admitStatement(ParsedStatement parsed) {
+        if (parsed.statement() instanceof Statement.Insert insert
+                && !(insert.source().body() instanceof Query.ValuesList)) {
+            textLength += MAX_FREE_LENGTH;
+        }
+        admitText(parsed.text());
+    }
+
+    /** Call it before text is parsed. */
     void admitText(String text) {
         textLength += text.length() + STATEMENT_OVERHEAD_LENGTH;
         if (slot != null && text.length() < MAX_FREE_LENGTH && System.nanoTime() - grantNanos > MAX_SLOT_NANOS) {

@@ -191,7 +191,7 @@ public final class StatementPortal implements Portal {
         }
         ParsedStatement parsed = requireNonNull(prepared.getParsedStatement());
         session.beginStatement(parsed.statement());
-        session.getThrottle().admitText(parsed.text());
+        session.getThrottle().admitStatement(parsed);
         StatementContext context = previous == null
                 ? new StatementContext(session, redactText(parsed), parameters, prepared)
                 : previous.context().withStatement(prepared, parameters);
