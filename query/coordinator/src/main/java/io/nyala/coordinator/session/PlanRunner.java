@@ -45,6 +45,7 @@ import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.runtime.cache.CorrectionCache;
 import io.nyala.runtime.history.TrackedQuery;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
@@ -293,7 +294,9 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
         TrackedQuery query = statement.getTrackedQuery();
-        new ScanLimit(session.getResourceGroup())
+        // The session resolved its group before the fence, and may have missed a new limit.
+        new ScanLimit(ResourceGroup.resolveForRole(
+                        session.getServices().metadata().getSnapshot(), session.getRoleId()))
                 .checkBarrierEstimate(fragments, query::getInfo, files -> estimateFileBytes(files, plan.scope()));
         session.getFence().discardPoll();
         session.getThrottle().releaseSlot();
