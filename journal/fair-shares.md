@@ -67,4 +67,32 @@ does not lower C2's priority. The throttle costs a flood of small writes 24 to 3
 
 **Charging.** Retries and backup scans carry their query's `ResourceRequest`, so they use its share. `cpu_ms` now includes what discarded attempts had reported. [Resource groups](resource-groups.md) added weights, and shares of memory.
 
-**Not built.** The decoding and encoding of loads are not charged, and queries that wait for a memory grant are served in arrival order.
+**Not built.** The decoding and encoding of loads are throttled but not charged, and queries that wait for a memory grant are served in arrival order.
+
+## Work on the sessions' threads
+
+`bin/benchmark fairness` added a flood of `VALUES` lists of 10,000 rows. The light p99 was 3.6 s: sessions took 12 processor seconds and the collector 4, against 0.8 for the query threads. Four changes followed.
+
+1. A long text or batch takes a slot of `WriteThrottle` before it is parsed. Parsed statements go first, so few syntax trees are live.
+2. Large writes count too. A `COPY` of 200,000 rows had only needed a permit.
+3. A burst starts at the bound if another role reads, instead of after the first delayed read. The bound is half of the processors.
+4. `INSERT ... SELECT` takes its slot before it is planned.
+
+Light p99 in ms. The first three columns are single runs on four cores of a busy machine, between which other changes landed. The others are three alternating runs on six quiet cores, against the same code with one owner for all roles.
+
+| Flood | `9fe01f71` | With 1 to 3 | And 4 | No shares | With 1 to 3 | The flood's statements, medians |
+|---|--:|--:|--:|---|---|---|
+| `VALUES` | 3,585 | 174 | | 1,778, 1,845, 1,906 | **601**, 186, 240 | 1,052 and 858 |
+| `COPY` | 273 | 112 | | 269, 173, 226 | 69, 100, 79 | 273 and 316 |
+| `INSERT ... SELECT` | 354 | 285 | 107 | 3,008, 1,888, 2,413 | 199, 247, **280** | 1,004 and 692 |
+| Batches | | 566, 281 | | 735, 602, 627 | 188, 128, 193 | 244 and 400 |
+| Scans, in the first 14 s | 399 | 499 | 609 | 1,706 to 1,828 | 188 to **372** | 1,791 and 2,255 |
+| Scans, after a minute | | | | 204, 199, 191 | 36, 34, 43 | 7,161 and 7,393 |
+
+Shares so cost no measurable peak throughput. The busy runs of batches still had 100 free statements instead of 30. Batches of 10,000 statements gave 728 ms there, with collections of 40 to 100 ms.
+
+**Left.** In one traced cold run, all slow queries were due within 0.2 s, probably as 60 sessions began to plan in cold code; compilers then took half of the processor time. Lowering their priority, as a worker on its own machine does, gave
+121 ms beside the inserts but 2,807 ms on the cold cluster. The best p99 is 2.3 times that alone; ten query threads share six cores, which no worker's queue controls.
+
+**The freight driver** sent its greedy traffic under `SET ROLE`, which keeps the login's share. With its own login, on a slice of 3 workers at scale 4, 600 greedy queries/s raised the p99 of 60 queries/s from 77 to 326 ms,
+and none of those failed. That is one pair of runs at load averages of about 200 to 340, and misses the aim of 1.5 times.

@@ -40,7 +40,18 @@ worker. Nearly half of the lighter group's time was taken while the heavier had 
 
 Two corrections charged a group less after such an absence. One scaled the charge by use that decays in 5 s. The other kept a lag of up to 2 s per thread (commit "Let a group make up for time without runnable queries").
 In a model with absences of 0.4 s it reached the target, from 1.83; with absences of 2 s the decay gave 2.12. Neither reached it on the cluster, and both let a newcomer starve others for seconds, so neither is kept. The machine
-was too busy to rule out a small gain. The next thing to try is to run a backlogged role's short queries oldest first, which should remove the waves.
+was too busy to rule out a small gain.
+
+The main cause was the replica choice. It divided a scan in inverse proportion to loads that are seconds old, and the workers' queues swung between 0 and 92 tasks. While most workers of a small cluster are congested,
+it now takes the fourth root of the load. A group's role with over four waiting queries also runs them oldest first, once each has used 4 ms. Roles without a group keep their order, since that was not measured at scale.
+
+| Ratio of completed scans | Four busy cores, 15 to 30 s | Six quiet cores, 40 s |
+|---|---|---|
+| Before | 2.47 | |
+| Oldest first alone | 2.49, 2.52, 2.02 | |
+| The fourth root alone | 3.14, 2.33 | 2.40, 2.68, 2.60 |
+| **Both** | 2.83, 3.47 | 2.61, 2.62, 2.64 |
+| The eighth root, and oldest first | 3.20 | |
 
 Memory is taken back from the group that holds the most for its weight. Permits and admission order by count per weight, and disks by virtual finish times. These were not measured on a cluster.
 

@@ -64,3 +64,5 @@ At scale 1, a step from idle to 1,200 queries/s made `9fe01f71` refuse a quarter
 
 Shedding also ignored roles, so one role's flood refused everyone's sweeps. Each coordinator now spares those that have offered it less than half as much as another. It cannot see a flood on other coordinators. Sparing every role without
 a recently delayed query would see that, but at scale 10 it would admit the first 250 wide queries of an overload, 17 s of arrivals.
+
+These three changes have unit tests, and no measurement of their own.
