@@ -70,3 +70,4 @@ Eight workers on four shared cores, tables of four partitions, one run each:
 | After | 12,000 | 58 | 55 |
 
 The remaining profile is flat. Per table and worker: five fsyncs for the staging directory, and its listing. Per file: an fsync and a hash, the link, and six lookups of table formats for its directory.
+With twice the data of the 522 s, the fleet then took 408 s, of which the last 8,600 tables took 125 s.

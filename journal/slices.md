@@ -78,5 +78,7 @@ The listing then spent 80% of its thread's time in one fsync for each hard link,
 On a tmpfs and 16 cores of a machine with a load average of 220, the first 200 tables took 115 s, and 1,400 tables with two thirds of the files 203 s. The others
 went at 25 tables a second, since every import asks all workers three times. A flat layout was rejected: files would have to contain their day, and the pool would grow eightfold.
 
-A second run, on all 32 cores with C1 code only, beside other work, was stopped after 380 s with 5,400 tables. Small tables went at 30 a second. **The aim of five minutes is not met.**
-What remains is the cost per table and worker: a listing, a link request, a request to take the sources, and the deltas.
+A second run, on all 32 cores with C1 code only, beside other work, was stopped after 380 s with 5,400 tables. Small tables went at 30 a second.
+
+On commit `2cd6c35b`, an idle machine with 32 cores and a tmpfs, one run took **301 s** after the cluster's start, which just misses the aim of five minutes. Small tables went at 90 a second. That build
+[lists less](import-speed.md#thousands-of-tables) and loads in 5 groups instead of 60, but the earlier runs shared their machine, so the gain of each is unknown. What remains is the cost per table and worker: a listing, a link request, a request to take the sources, and the deltas.
