@@ -86,6 +86,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Domains of correlated subqueries](decorrelation.md)
 - [Structs, maps and arrays of them](nested-types.md)
 - [Numbers of mixed scales](numeric-scale.md)
+- [Unboxed numerics](unboxed-numerics.md)
 - [Sums beyond 38 digits](wide-sums.md)
 - [Padding of `char(n)`](character-padding.md)
 - [Regular expressions](regular-expressions.md)
@@ -129,6 +130,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Distinct keys as bitmaps](distinct-bitmaps.md)
 - [A top-N of groups without its shuffle](top-groups.md)
 - [Duplicate keys in a join's build side](join-duplicates.md)
+- [Joins on inequalities and disjunctions](range-joins.md)
 - [Encoding a large result](result-encoding.md)
 - [Frequent keys of a shuffled join](frequent-keys.md)
 
@@ -179,6 +181,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [What the correctness fixes cost on the freight workload](cost-of-correctness-fixes.md)
 - [Testing the fleet's scale on one machine](slices.md)
 - [The market suite, and the operators that it exposed](market-suite.md)
+- [Three batches of new queries](unseen-queries.md)
 - [Scale 10 on 250 machines](fleet-at-scale-10.md)
 
 ## Testing

@@ -7,8 +7,8 @@ failed at the spill limit. In [the market suite](market-suite.md), two such quer
 
 | Option | Verdict |
 |---|---|
-| Stored frequent values | Not built. They need a new stored format and a lookup of the dimension's keys, and miss correlations and opaque filters. A sample measures all three |
-| Filters along the whole join graph | Not built. They need a second pass or materialized inputs for every query, and do not help where the frequent value itself passes them |
+| Stored frequent values | Prototyped later; see the last section. They need a new stored format and a lookup of the dimension's keys, and miss correlations and opaque filters. A sample measures all three |
+| Filters along the whole join graph | Prototyped later. They need a second pass or materialized inputs for every query, and do not help where the frequent value itself passes them |
 | Row limits, and a new attempt from the observed count | Built: `revise_joins`. The count is only a lower bound, and runtime filters have already reduced it |
 | Samples of the plan's first joins | Built: `sample_joins`. The optimizer joins first what seems most selective, so those are the estimates that do harm |
 
@@ -46,3 +46,27 @@ one stopped attempt, as in the market suite's final figures.
 - It has run on at most four workers. On many, a limit of four times the total per worker catches a shuffled input only if its estimate is wrong by far more.
 - An aggregate, window or sort that is gathered on the coordinator by a wrong estimate has no limit.
 - `system.queries` has no column for revisions.
+
+## Prototypes of the other two options
+
+Commit `23ef25ce` has both. Its frequent values are the exact shares of 13 columns, from a file, and correct only equality filters. Its predicate transfer is a backward pass: each build side gets a semi join with the keys
+of the filtered scan that probes it.
+
+| Elapsed ms, market suite, one worker on eight idle cores, one pass | DuckDB | Limits and samples | Neither | Predicate transfer alone |
+|---|--:|--:|--:|--:|
+| `frequent_value_five_tables` | 184 | **189** | 6,746 | 340 |
+| `frequent_value_nine_tables` | 288 | **242** | 3,312 | 2,701 |
+| `frequent_value_two_facts` | 201 | **177** | 461 | 207 |
+| `opaque_filters` | 194 | **124** | 338 | 143 |
+| `correlated_filters` | 288 | 480 | **252** | 402 |
+
+Frequent values were not run on those. On 22 ordinary joins of [the new queries](unseen-queries.md), with four workers on a heavily loaded machine, the geometric means of processor time over DuckDB's were, in the order of the runs:
+
+| Frequent values, limits and samples | Predicate transfer | Frequent values | Limits and samples | None | The first again |
+|--:|--:|--:|--:|--:|--:|
+| 0.67 | 0.73 | 0.58 | 0.64 | 0.62 | 0.58 |
+
+An earlier series on an idle machine gave 0.58 for none, 0.61 for limits and samples, 0.54 for frequent values, 0.55 for transfer, and 0.47 for frequent values with limits and samples, in that order, while the workers were still warming up.
+
+Limits and samples stay, because only they removed both catastrophic plans. They cost a few percent on ordinary joins. Frequent values may save about 7% there, which is less than the drift between runs, and need a stored format.
+Samples now also precede a join of two inputs of 500,000 rows, unless the plan routes rows by bounds.

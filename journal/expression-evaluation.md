@@ -79,7 +79,7 @@ largest factors, 2 to 4.6, belong to kernels below 6 ns, whose smaller input pro
 
 - **Quotients that are compared or summed, and `sqrt`, `ln` and `power` of decimals.** DuckDB computes these in doubles. PostgreSQL's result has
   at least 16 exact digits and a scale per value, which is a BigDecimal per row. A vector with a scale per value would
-  remove the allocation, but every operator and codec would have to learn it; it was not built.
+  remove the allocation, but every operator and codec would have to learn it. It was [built later](unboxed-numerics.md), inside `ObjectVector`.
 - **Float to unconstrained numeric.** DuckDB's `numeric` without modifiers is a 64-bit `decimal(18,3)`.
 - **`to_timestamp(text, text)`.** PostgreSQL's tolerant rules interpret each template element on a decoded `String`. A cast
   of ISO text is several times faster.

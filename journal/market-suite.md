@@ -48,6 +48,6 @@ but an earlier comparison showed no change.
 - **CSV is parsed eight bytes at a time.** With one worker and one replica, `COPY` of two tables went from 1.64 and 1.35 times DuckDB's processor time to 1.49 and 1.20.
 - **`CREATE TABLE AS`** went from 1.52 and 1.18 to 1.12 and 0.76, mostly through a separate change to column statistics.
 
-## Not done
+## ClickHouse
 
-ClickHouse is not a peer: Debian's package is version 18.16, which is too old for a fair comparison.
+Debian's package is version 18.16, so `--clickhouse` loads the library of the npm package `chdb` into the benchmark's process. It translates percentiles, JSON paths and `lag`, and defines two text functions.
