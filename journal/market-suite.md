@@ -51,3 +51,9 @@ but an earlier comparison showed no change.
 ## ClickHouse
 
 Debian's package is version 18.16, so `--clickhouse` loads the library of the npm package `chdb` into the benchmark's process. It translates percentiles, JSON paths and `lag`, and defines two text functions.
+All 51 of its answers equal DuckDB's. In one pass after one warm-up, the geometric means were 227 ms for Nyala, 380 for ClickHouse 26.7 and 312 for DuckDB 2.0. That ran on four cores at load averages near 200, so it is indicative only.
+Two runs at the default size on eight idle cores were stopped by a timeout of 200 s.
+
+```sh
+taskset -c 8-11 bin/benchmark synthetic --suite market --shape rows=6000000 --workers 1 --clickhouse --warm-up-passes 1 --passes 1
+```
