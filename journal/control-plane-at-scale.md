@@ -68,4 +68,14 @@ The first run of 250 workers timed out while stopping, after its figures.
 
 **The aim of at most 50% is just missed.** No code on the query's path visits all workers. The subtracted idle time is 7 ms per query at 250 workers, and queries raise it, since a load above 0 and the query history cause broadcasts. That was not isolated.
 
-The five witnesses answer a poll for every query of the cluster. By the fleet's price of a packet, that fills their processors at a few thousand queries a second; it has not been measured.
+`0e639403` was measured on four shared cores, in three consecutive batches of 2,000 queries per cluster. The 250 workers failed to start at once there, and were added in eight steps.
+
+| Processor time per query, less idle time, ms | 32 workers | 250 workers | Growth of the median |
+|---|---|---|--:|
+| All workers | 4.54, 3.73, 3.82 | 7.05, 5.91, 3.02 | 55% |
+| The 18 busiest | 4.50, 3.82, 3.93 | 5.82, 4.54, 3.89 | 16% |
+| The coordinator | 2.30, 1.87, 2.07 | 2.51, 2.35, 2.20 | 14% |
+
+The aim is again missed. Most of the growth is on workers that take no part in the query. Their share varies from -0.9 to 1.4 ms, so this method cannot resolve it.
+
+The witnesses' load at high rates has [its own entry](fence-delegates.md).
