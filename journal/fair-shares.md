@@ -95,4 +95,4 @@ Shares so cost no measurable peak throughput. The busy runs of batches still had
 121 ms beside the inserts but 2,807 ms on the cold cluster. The best p99 is 2.3 times that alone; ten query threads share six cores, which no worker's queue controls.
 
 **The freight driver** sent its greedy traffic under `SET ROLE`, which keeps the login's share. With its own login, on a slice of 3 workers at scale 4, 600 greedy queries/s raised the p99 of 60 queries/s from 77 to 326 ms,
-and none of those failed. That is one pair of runs at load averages of about 200 to 340, and misses the aim of 1.5 times.
+and in a second pair of runs from 256 to 11,347 ms, with one failure. Both miss the aim of 1.5 times. The load average was 135 to 340, and the cause is not known.
