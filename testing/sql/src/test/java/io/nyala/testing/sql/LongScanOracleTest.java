@@ -53,7 +53,9 @@ class LongScanOracleTest {
     @ParameterizedTest
     @CsvSource({"1, false", "3, false", "3, true"})
     void matchesDuckDb(int workerCount, boolean forcesSpilling, @TempDir Path directory) throws Exception {
-        Map<String, String> settings = forcesSpilling ? Map.of("spill-threshold", "2m") : Map.of();
+        // With more threads, each one's share of this heap is too small for a bitmap.
+        Map<String, String> settings =
+                forcesSpilling ? Map.of("query-threads", "4", "spill-threshold", "2m") : Map.of("query-threads", "4");
         try (LocalCluster cluster = LocalCluster.start(directory, workerCount, 1, 384 << 20, settings);
                 Connection nyala = cluster.openConnection(0);
                 Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
