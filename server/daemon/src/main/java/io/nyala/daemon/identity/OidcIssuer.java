@@ -79,7 +79,10 @@ final class OidcIssuer implements IdentityProvider {
     @Override
     public Predicate<String> verifyCredential(String userName, String credential) {
         JWTClaimsSet claims = verifyToken(credential.strip());
-        if (!userName.equals(claims.getClaim(userClaim))) {
+        if (claims.getExpirationTime() == null) {
+            // The library counts a JSON null as a required claim that is present.
+            throw new NyalaException(SqlState.INVALID_PASSWORD, "the token's claim exp is null");
+        } else if (!userName.equals(claims.getClaim(userClaim))) {
             throw new NyalaException(
                     SqlState.INVALID_PASSWORD, "the token's claim " + userClaim + " is not the user name");
         } else if (userClaim.equals("email") && "false".equals(String.valueOf(claims.getClaim("email_verified")))) {

@@ -178,6 +178,12 @@ class SingleSignOnTest {
                 "t4", issuer.signToken(issuer.createClaims("t4", "analysts").issuer("other")), "28P01");
         assertRefused(
                 "t5", TokenIssuer.signToken(issuer.createClaims("t5", "analysts"), TokenIssuer.generateKey()), "28P01");
+        assertRefused(
+                "null_expiry",
+                issuer.signToken(issuer.createClaims("null_expiry", "analysts")
+                        .claim("exp", null)
+                        .serializeNullClaims(true)),
+                "28P01");
         assertRefused("t6", new PlainJWT(issuer.createClaims("t6", "analysts").build()).serialize(), "28P01");
         String token = issuer.signToken(issuer.createClaims("t7@freight", "long".repeat(5000), "analysts"));
         assertRefused("t8", token, "28P01");
