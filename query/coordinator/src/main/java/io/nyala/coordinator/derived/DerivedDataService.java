@@ -105,7 +105,7 @@ public final class DerivedDataService {
         return current != null && current.isEnabled() ? current : null;
     }
 
-    RollupCatalog getRollups() {
+    public RollupCatalog getRollups() {
         return rollups;
     }
 

@@ -29,7 +29,7 @@ public final class RollupCatalog {
     private record Key(CatalogObject object, List<Column> columns) {}
 
     /** @param rollup null if the query has become invalid, for the reason in error */
-    record Derivation(@Nullable Rollup rollup, String error) {}
+    public record Derivation(@Nullable Rollup rollup, String error) {}
 
     /** The Key does not cover a second table, so a failure holds only for its snapshot. That of a transaction has no version of its own. */
     private record CachedDerivation(Derivation derivation, WeakReference<MetadataSnapshot> source) {
@@ -56,7 +56,7 @@ public final class RollupCatalog {
         return rollups;
     }
 
-    Derivation deriveRollup(MetadataSnapshot snapshot, CatalogObject object) {
+    public Derivation deriveRollup(MetadataSnapshot snapshot, CatalogObject object) {
         TableMetadata table = snapshot.findTable(object.parentId()).orElseThrow();
         Key key = new Key(object, table.getColumns());
         CachedDerivation cached = derivations.getIfPresent(key);

@@ -2,12 +2,14 @@ package io.nyala.coordinator.system;
 
 import io.nyala.common.Futures;
 import io.nyala.coordinator.derived.AutomaticRollups;
+import io.nyala.coordinator.derived.RollupCatalog;
 import io.nyala.coordinator.derived.RollupQuery;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.Rollup;
 import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.DerivedStatusResponse;
 import java.util.List;
@@ -85,8 +87,30 @@ final class DerivedDataTables {
         DerivedStatusResponse statuses =
                 Futures.awaitResult(catalog.getEnvironment().derivedData().collectStatuses());
         return streamObjects(snapshot, kind, statuses)
-                .filter(row -> snapshot.hasPrivilege(catalog.getRole().id(), row.table.getId(), Privilege.SELECT)
-                        && !catalog.isRestrictedByPolicies(row.table));
+                .filter(row -> mayReadAllRows(catalog, row.table.getId()))
+                .flatMap(row -> kind == ObjectKind.ROLLUP ? redactRollup(catalog, row) : Stream.of(row));
+    }
+
+    /** The status depends on the rows of a second table too, which is unknown if the rollup is invalid in this snapshot. */
+    private static Stream<Row> redactRollup(CatalogView catalog, Row row) {
+        RollupCatalog.Derivation derivation =
+                catalog.getEnvironment().derivedData().getRollups().deriveRollup(catalog.getSnapshot(), row.object);
+        Rollup rollup = derivation.rollup();
+        if (rollup == null) {
+            return Stream.of(new Row(
+                    row.object,
+                    row.table,
+                    DerivedStatus.newBuilder().setError(derivation.error()).build()));
+        }
+        return rollup.definition().listScans().stream().allMatch(scan -> mayReadAllRows(catalog, (int) scan.tableId()))
+                ? Stream.of(row)
+                : Stream.empty();
+    }
+
+    private static boolean mayReadAllRows(CatalogView catalog, int tableId) {
+        MetadataSnapshot snapshot = catalog.getSnapshot();
+        return snapshot.hasPrivilege(catalog.getRole().id(), tableId, Privilege.SELECT)
+                && !catalog.isRestrictedByPolicies(snapshot.findTable(tableId).orElseThrow());
     }
 
     private static @Nullable Double divideCounts(long dividend, long divisor) {

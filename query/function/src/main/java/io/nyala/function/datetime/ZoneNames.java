@@ -65,6 +65,9 @@ public final class ZoneNames {
             return zone.getId();
         }
         int seconds = offset.getTotalSeconds();
+        if (seconds == 0) {
+            return "UTC";
+        }
         return (zone instanceof ZoneOffset
                         ? "<" + TimeZone.formatOffset(seconds) + ">"
                         : zone.getId().split("[+-]", -1)[0])

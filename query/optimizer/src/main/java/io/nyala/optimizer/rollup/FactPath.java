@@ -159,12 +159,19 @@ final class FactPath {
         return node instanceof PlanNode.SecurityBarrier barrier && barrier.hidesRows();
     }
 
+    private static boolean hasDeferredCondition(TableScan scan) {
+        return Expressions.splitConjuncts(scan.filter()).stream().anyMatch(DeferredConditions::isDeferred);
+    }
+
     /** Returns null unless input is a scan, and the condition of join consists of equalities between its columns and those of first. */
     private static @Nullable JoinedScan findJoinedScan(Join join, TableScan first, PlanNode input) {
         TableScan second = ProjectedScans.findScan(input);
         if (second == null
                 || second.rollup() != null
-                || Expressions.splitConjuncts(second.filter()).stream().anyMatch(DeferredConditions::isDeferred)) {
+                // PartitionPruner caches by table and conjuncts, and the rollup's scan takes over those of second.
+                || (int) second.tableId() == (int) first.tableId()
+                || hasDeferredCondition(first)
+                || hasDeferredCondition(second)) {
             return null;
         }
         List<Expression> conjuncts = Expressions.splitConjuncts(join.condition());

@@ -50,7 +50,7 @@ public final class RollupDefinitions {
         if (paths.isEmpty() || !paths.getFirst().operators.stream().allMatch(Project.class::isInstance)) {
             throw new NyalaException(
                             SqlState.FEATURE_NOT_SUPPORTED,
-                            "the query of a rollup must aggregate one table or the inner join of two by equal columns of one type, without subqueries, grouping sets, HAVING, windows, ORDER BY or LIMIT")
+                            "the query of a rollup must aggregate one table or the inner join of two different tables by equal columns of one type, without subqueries, grouping sets, HAVING, windows, ORDER BY or LIMIT")
                     .withHint("Group by the join keys: a query that joins through them uses the rollup.");
         }
         FactPath path = paths.getFirst();

@@ -46,6 +46,14 @@ class JoinRollupTest extends DerivedDataTestBase {
     }
 
     @Test
+    void refusesSelfJoin() {
+        assertFails(
+                "CREATE ROLLUP totals AS SELECT p.id, sum(c.price) FROM facts c JOIN facts p ON c.kind = p.id GROUP BY 1",
+                "0A000",
+                "two different tables");
+    }
+
+    @Test
     void aMissingEntryGivesAnOrdinaryJoin() throws Exception {
         execute(CREATE_TOTALS);
         execute("SET query_cache = on; SET max_query_attempts = 1; SET deletion_vectors = always");
@@ -99,6 +107,41 @@ class JoinRollupTest extends DerivedDataTestBase {
         execute(
                 "RESET ROLE; ALTER TABLE facts ENABLE ROW LEVEL SECURITY; CREATE POLICY few ON facts USING (id < 4); SET ROLE clerk");
         assertThat(execute("SELECT count(*)" + ROWS)).isEqualTo("[[6]]");
+    }
+
+    @Test
+    void isNotUsedWithAConditionFromAboveASecurityBarrier() throws SQLException {
+        String query = "SELECT dock, sum(fee)" + ROWS + " WHERE kind = 1 GROUP BY 1";
+        execute("CREATE ROLLUP totals AS %s; CREATE VIEW fees AS %1$s".formatted(query));
+        execute("CREATE ROLE viewer; GRANT ALL ON SCHEMA %s TO viewer; GRANT SELECT ON fees TO viewer"
+                .formatted(schemaName));
+        execute("SET ROLE viewer; SELECT * FROM fees WHERE dock = 1; RESET ROLE");
+        assertThat(execute("SELECT use_count FROM system.rollups")).isEqualTo("[[0]]");
+    }
+
+    @Test
+    void isListedOnlyForRolesThatMayReadBothTables() throws SQLException {
+        String errors = "SELECT error FROM system.rollups";
+        execute("CREATE ROLLUP totals AS SELECT sum(code::int)" + ROWS);
+        execute("CREATE ROLE auditor; GRANT ALL ON SCHEMA %s TO auditor; ALTER TABLE scans OWNER TO auditor"
+                .formatted(schemaName));
+        execute("SET ROLE auditor");
+        assertThat(execute(errors)).isEqualTo("[]");
+        execute("BEGIN; ALTER TABLE scans ALTER fact_id TYPE float8");
+        assertThat(execute(errors)).doesNotContain("code ");
+        execute("ROLLBACK; RESET ROLE; GRANT SELECT ON facts TO auditor; SET ROLE auditor");
+        assertThat(execute(errors)).contains("code ");
+        execute("RESET ROLE; ALTER TABLE facts ENABLE ROW LEVEL SECURITY; SET ROLE auditor");
+        assertThat(execute(errors)).isEqualTo("[]");
+    }
+
+    @Test
+    void indexdefRecreatesARollupWithZeroUtcOffset() throws SQLException {
+        execute("SET TIME ZONE 0; " + CREATE_TOTALS);
+        String statements = execute("SELECT indexdef FROM pg_indexes").replaceAll("[\\[\\]]", "");
+        execute("DROP ROLLUP totals");
+        execute(statements);
+        assertCovered(TOTALS);
     }
 
     @Test
