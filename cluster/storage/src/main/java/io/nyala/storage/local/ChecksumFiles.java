@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.Consumer;
@@ -51,14 +52,20 @@ public final class ChecksumFiles {
     static BlockChecksums copySource(Path source, Path target, Consumer<ByteBuffer> contentListener)
             throws IOException {
         try (FileChannel input = FileChannel.open(source, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
-            return copyStream(Channels.newInputStream(input), input.size(), target, contentListener);
+            return copyStream(
+                    Channels.newInputStream(input),
+                    input.size(),
+                    target,
+                    contentListener,
+                    StandardOpenOption.CREATE_NEW);
         }
     }
 
-    /** As copySource, for up to maxBytes of source. */
+    /** As copySource, for up to maxBytes of source. Opens target with options. */
     public static BlockChecksums copyStream(
-            InputStream source, long maxBytes, Path target, Consumer<ByteBuffer> contentListener) throws IOException {
-        try (OutputStream output = Files.newOutputStream(target, StandardOpenOption.CREATE_NEW)) {
+            InputStream source, long maxBytes, Path target, Consumer<ByteBuffer> contentListener, OpenOption... options)
+            throws IOException {
+        try (OutputStream output = Files.newOutputStream(target, options)) {
             return BlockChecksums.computeChecksums(source, maxBytes, (_, bytes) -> {
                 output.write(bytes.array(), bytes.arrayOffset(), bytes.remaining());
                 contentListener.accept(bytes);
