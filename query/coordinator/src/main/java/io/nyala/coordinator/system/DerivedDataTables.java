@@ -109,8 +109,10 @@ final class DerivedDataTables {
 
     private static boolean mayReadAllRows(CatalogView catalog, int tableId) {
         MetadataSnapshot snapshot = catalog.getSnapshot();
+        var table = snapshot.findTable(tableId).orElseThrow();
         return snapshot.hasPrivilege(catalog.getRole().id(), tableId, Privilege.SELECT)
-                && !catalog.isRestrictedByPolicies(snapshot.findTable(tableId).orElseThrow());
+                && snapshot.hasPrivilege(catalog.getRole().id(), table.getSchemaId(), Privilege.USAGE)
+                && !catalog.isRestrictedByPolicies(table);
     }
 
     private static @Nullable Double divideCounts(long dividend, long divisor) {

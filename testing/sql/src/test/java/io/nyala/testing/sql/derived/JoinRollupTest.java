@@ -131,6 +131,9 @@ class JoinRollupTest extends DerivedDataTestBase {
         assertThat(execute(errors)).doesNotContain("code ");
         execute("ROLLBACK; RESET ROLE; GRANT SELECT ON facts TO auditor; SET ROLE auditor");
         assertThat(execute(errors)).contains("code ");
+        execute("RESET ROLE; REVOKE USAGE ON SCHEMA %s FROM auditor; SET ROLE auditor".formatted(schemaName));
+        assertThat(execute(errors)).isEqualTo("[]");
+        execute("RESET ROLE; GRANT USAGE ON SCHEMA %s TO auditor".formatted(schemaName));
         execute("RESET ROLE; ALTER TABLE facts ENABLE ROW LEVEL SECURITY; SET ROLE auditor");
         assertThat(execute(errors)).isEqualTo("[]");
     }
