@@ -184,6 +184,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Three batches of new queries](unseen-queries.md)
 - [Scale 10 on 250 machines](fleet-at-scale-10.md)
 - [The peak rate and the live mix on 250 machines](fleet-peak-rate.md)
+- [Queries written after tuning](unseen-queries-after-tuning.md)
 
 ## Testing
 
