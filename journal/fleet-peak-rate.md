@@ -37,6 +37,8 @@ At 1,200/s the query threads had 33% of a core, the whole JVM 50%, the tunnel an
 
 ## Scale 10
 
+A random 1.5% of four runs of `c1866efd` was checked: 70/s alone and beside commits, 140/s, and the live mix. None of those 966 answers was wrong. Treat the other runs as unchecked.
+
 | Build | Traffic | p50 / p99, ms | Notes |
 |---|---|---|---|
 | `68452ec4` | 60/s, first minute after the import | 74 / 1,295 | |
