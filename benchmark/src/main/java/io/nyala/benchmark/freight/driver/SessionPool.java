@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -78,7 +79,9 @@ final class SessionPool implements AutoCloseable {
     }
 
     private void reconnectSession(int formerIndex) {
-        for (int index = formerIndex + 1; !isClosed; index++) {
+        // With a fixed step, a rolling restart would collect all sessions on the workers that restart next.
+        int step = 1 + ThreadLocalRandom.current().nextInt(sessionCount);
+        for (int index = formerIndex + step; !isClosed; index++) {
             try {
                 idleSessions.add(openSession(index));
                 return;
