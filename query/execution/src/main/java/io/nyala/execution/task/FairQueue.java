@@ -127,12 +127,12 @@ final class FairQueue<T> {
         if (firstThrottled != null && firstThrottled.isWithinLead(minUsedNanos) && firstThrottled.takeThrottledTurn()) {
             firstThrottled.throttledCount--;
             firstThrottled.waitingCount--;
-            return Objects.requireNonNull(firstThrottled.throttledQueue.pollQuery())
+            return Objects.requireNonNull(firstThrottled.throttledQueue.pollQuery(nowNanos))
                     .query();
         }
         // A role within maxUsedNanos has a query in commonQueue, so this ends.
         while (true) {
-            Entry<T> entry = Objects.requireNonNull(commonQueue.pollQuery());
+            Entry<T> entry = Objects.requireNonNull(commonQueue.pollQuery(nowNanos));
             Share<T> share = getShare(entry.priority().roleId());
             if (share.isWithinLead(minUsedNanos)) {
                 share.waitingCount--;

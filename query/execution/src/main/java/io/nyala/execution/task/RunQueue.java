@@ -78,7 +78,7 @@ final class RunQueue<T> {
 
     private final Queue<ShortSlice<T>> shortLane = new PriorityQueue<>();
     private final Map<Integer, Queue<Entry<T>>> backlogsByRoleId = new HashMap<>();
-    private final Queue<Entry<T>> batchLane = new PriorityQueue<>();
+    private final BatchLane<T> batchLane = new BatchLane<>();
     private final Map<Integer, RoleShare<T>> sharesByRoleId = new HashMap<>();
     /** The usedNanos of the role that was chosen last. */
     private long laneNanos;
@@ -99,7 +99,7 @@ final class RunQueue<T> {
         if (priority.isBackground() || cpuNanos >= SHORT_LANE_CPU_NANOS) {
             addLongQuery(new Entry<>(query, dueNanos), priority, cpuNanos);
         } else if (priority.delayNanos() > 0) {
-            batchLane.add(new Entry<>(query, priority.startNanos() + priority.delayNanos()));
+            batchLane.addQuery(query, priority);
         } else {
             Queue<Entry<T>> backlog = null;
             if (isBacklogged && cpuNanos >= UNORDERED_CPU_NANOS) {
@@ -134,13 +134,13 @@ final class RunQueue<T> {
     }
 
     @Nullable
-    T pollQuery() {
+    T pollQuery(long nowNanos) {
         boolean hasEarlierLane = !shortLane.isEmpty() || !batchLane.isEmpty();
         if (longQueryCount == 0 || (hasEarlierLane && ++overtakingCount < LONG_LANE_PERIOD)) {
             boolean isBatchTurn =
                     !batchLane.isEmpty() && (shortLane.isEmpty() || ++batchOvertakingCount >= BATCH_LANE_PERIOD);
             batchOvertakingCount = isBatchTurn ? 0 : batchOvertakingCount;
-            return isBatchTurn ? batchLane.remove().query() : pollShortQuery();
+            return isBatchTurn ? batchLane.removeQuery(nowNanos) : pollShortQuery();
         }
         RoleShare<T> next = null;
         for (Iterator<RoleShare<T>> shares = sharesByRoleId.values().iterator(); shares.hasNext(); ) {
@@ -159,7 +159,7 @@ final class RunQueue<T> {
 
     /** Returns the number of queries outside the long lane. */
     int getForegroundQueryCount() {
-        return shortLane.size() + batchLane.size();
+        return shortLane.size() + batchLane.getQueryCount();
     }
 
     /** Charges a finished time slice to roleId, if that role is using the long lane. */

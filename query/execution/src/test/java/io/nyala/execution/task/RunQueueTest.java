@@ -51,8 +51,27 @@ class RunQueueTest {
         assertThat(runSlices(500)).containsOnly(cheap);
         Query latestCheap = startLargeQuery(100);
 
-        assertThat(Stream.generate(queue::pollQuery).limit(4))
-                .containsExactly(cheap, laterCheap, expensive, latestCheap);
+        assertThat(pollQueries(4)).containsExactly(cheap, laterCheap, expensive, latestCheap);
+    }
+
+    @Test
+    void aCheapLargeQueryOvertakesABacklogOfExpensiveOnes() {
+        Query expensive = startLargeQuery(1000);
+        runSlices(1000);
+        Query laterExpensive = startLargeQuery(1000);
+        runSlices(1000);
+        Query cheap = startLargeQuery(150);
+
+        assertThat(pollQueries(3)).containsExactly(cheap, expensive, laterExpensive);
+    }
+
+    @Test
+    void noLargeQueryIsOvertakenAfterTheMaximumDelay() {
+        Query expensive = startLargeQuery(5000);
+        nowNanos += BatchLane.MAX_DELAY_NANOS;
+        Query cheap = startLargeQuery(50);
+
+        assertThat(pollQueries(2)).containsExactly(expensive, cheap);
     }
 
     @Test
@@ -105,6 +124,12 @@ class RunQueueTest {
         return query;
     }
 
+    private List<Query> pollQueries(int queryCount) {
+        return Stream.generate(() -> queue.pollQuery(nowNanos))
+                .limit(queryCount)
+                .toList();
+    }
+
     private void addQueries(int queryCount, Query query) {
         for (int index = 0; index < queryCount; index++) {
             queue.addQuery(query, query.priority(), query.cpuNanos(), nowNanos);
@@ -114,7 +139,7 @@ class RunQueueTest {
     private List<Query> runSlices(int sliceCount) {
         List<Query> order = new ArrayList<>();
         while (order.size() < sliceCount) {
-            Query query = queue.pollQuery();
+            Query query = queue.pollQuery(nowNanos);
             nowNanos += SLICE_NANOS;
             queue.recordSlice(query.priority().roleId(), SLICE_NANOS);
             addQueries(1, query);

@@ -52,8 +52,19 @@ public final class CongestionMonitor {
 
     private static final double START_RATE_WEIGHT = 0.1;
 
+    /** Until a worker has run the attempts of this time at its current rate, much of its code is still being compiled. */
+    private static final double WARM_UP_SECONDS = 90;
+
     /** The multiple of the congested load from which shedding begins. */
     private static final double TRIGGER_FACTOR = 2.5;
+
+    /** While most workers have capacity, shedding also needs queues that hold the arrivals of this time. Cheap reads overtake them. */
+    private static final double HOT_WORKER_DELAY_SECONDS = 2;
+
+    /** After more views at the congested load, a queue for permits is unlikely to drain. */
+    private static final int TOLERATED_BUSY_VIEW_COUNT = 10;
+
+    static final Duration PERMIT_TIMEOUT = Duration.ofSeconds(15);
 
     /** The multiple at which nearly all costly reads are refused, so that cheap ones are the cause if it lasts. */
     private static final double BACKLOG_FACTOR = 4;
@@ -65,6 +76,9 @@ public final class CongestionMonitor {
 
     /** A read below this cost per available worker overtakes the others on a worker, so their queue says little about it. */
     private static final double EXEMPT_COST_NANOS = 8e6;
+
+    /** A read on at most this share of the workers had a choice of replicas, and is exempt up to twice EXEMPT_COST_NANOS. */
+    private static final double NARROW_READ_SHARE = 0.6;
 
     /** If a backlog outlasts the shedding of the other reads by more views, each of those halves the exempt cost. */
     private static final int TOLERATED_BACKLOG_VIEW_COUNT = 10;
@@ -85,6 +99,9 @@ public final class CongestionMonitor {
 
     @GuardedBy("this")
     private int backlogViewCount;
+
+    @GuardedBy("this")
+    private int busyViewCount;
 
     @GuardedBy("this")
     private long lastCongestedNanos;
@@ -118,6 +135,7 @@ public final class CongestionMonitor {
         lastStartCount = startCount;
         List<WorkerInfo> workers = view.getAvailableWorkers();
         double minLoad = (isShedding() ? 1 : TRIGGER_FACTOR) * getCongestedLoad();
+        double minHotLoad = isShedding() ? minLoad : Math.max(minLoad, getArrivalLoad(HOT_WORKER_DELAY_SECONDS));
         double maxLoadRatio =
                 Math.max(1, workers.stream().mapToInt(WorkerInfo::load).max().orElse(0) / getCongestedLoad());
         admittedShare = isShedding()
@@ -135,13 +153,15 @@ public final class CongestionMonitor {
         recordAvailability(workers);
         offeredNanosByGroupId.replaceAll((_, costNanos) -> OFFERED_COST_DECAY * costNanos);
         offeredNanosByGroupId.values().removeIf(costNanos -> costNanos < 1);
-        if (isShedding()
-                ? admittedShare > MAX_ADMITTED_SHARE
-                : CHANGED_SHARE_DIVISOR * changeNanosByWorkerName.size() >= workers.size()) {
+        boolean isRecovering = CHANGED_SHARE_DIVISOR * changeNanosByWorkerName.size() >= workers.size();
+        boolean isBusy = !isRecovering && isLoadWidespread(workers, getCongestedLoad(), CONGESTED_SHARE_DIVISOR);
+        busyViewCount = Math.clamp(busyViewCount + (isBusy ? 1L : -1L), 0, 2 * TOLERATED_BUSY_VIEW_COUNT);
+        boolean isOverloaded = isLoadWidespread(workers, minLoad, OVERLOADED_SHARE_DIVISOR);
+        boolean isWarmingUp = startCount < WARM_UP_SECONDS * startRate;
+        if (isShedding() ? admittedShare > MAX_ADMITTED_SHARE : (isRecovering || isWarmingUp)) {
             congestedViewCount = 0;
-        } else if (isLoadWidespread(workers, minLoad, CONGESTED_SHARE_DIVISOR)) {
-            congestedViewCount +=
-                    isLoadWidespread(workers, minLoad, OVERLOADED_SHARE_DIVISOR) ? OVERLOADED_VIEW_WEIGHT : 1;
+        } else if (isOverloaded || isLoadWidespread(workers, minHotLoad, CONGESTED_SHARE_DIVISOR)) {
+            congestedViewCount += isOverloaded ? OVERLOADED_VIEW_WEIGHT : 1;
             lastCongestedNanos = clock.getNanos();
         } else if (clock.getNanos() - lastCongestedNanos > CONGESTION_RESET_NANOS) {
             congestedViewCount = 0;
@@ -182,10 +202,11 @@ public final class CongestionMonitor {
                 .max(Comparator.comparingInt(WorkerInfo::load))
                 .orElse(null);
         double meanCostNanos = costNanos / availableWorkerNames.size();
+        boolean isNarrow = workers.size() <= NARROW_READ_SHARE * availableWorkerNames.size();
+        int doublingCount = (isNarrow ? 1 : 0) + Math.min(0, TOLERATED_BACKLOG_VIEW_COUNT - backlogViewCount);
         if (busiest == null
                 || busiest.load() < getCongestedLoad()
-                || meanCostNanos
-                        < Math.scalb(EXEMPT_COST_NANOS, Math.min(0, TOLERATED_BACKLOG_VIEW_COUNT - backlogViewCount))) {
+                || meanCostNanos < Math.scalb(EXEMPT_COST_NANOS, doublingCount)) {
             return;
         }
         double loadRatio = busiest.load() / getCongestedLoad();
@@ -196,6 +217,14 @@ public final class CongestionMonitor {
             throw AdmissionController.createOverloadError(
                     "the query needs %s, where %d queries per processor are waiting"
                             .formatted(busiest.name(), busiest.load() / 100));
+        }
+    }
+
+    /** Refuses a read that has waited waitNanos for its first permit, if that exceeds PERMIT_TIMEOUT during a lasting congestion. */
+    public synchronized void checkPermitWait(long waitNanos) {
+        if (busyViewCount > TOLERATED_BUSY_VIEW_COUNT && waitNanos > PERMIT_TIMEOUT.toNanos()) {
+            throw AdmissionController.createOverloadError(
+                    "the query has waited %d s for a memory permit".formatted(PERMIT_TIMEOUT.toSeconds()));
         }
     }
 
@@ -224,6 +253,12 @@ public final class CongestionMonitor {
 
     @GuardedBy("this")
     private double getCongestedLoad() {
-        return Math.max(LoadLevels.CONGESTED, LoadMeter.LOAD_PER_QUERY * startRate * CONGESTED_DELAY_SECONDS);
+        return Math.max(LoadLevels.CONGESTED, getArrivalLoad(CONGESTED_DELAY_SECONDS));
+    }
+
+    /** Returns the load of a worker whose queue holds the arrivals of delaySeconds. */
+    @GuardedBy("this")
+    private double getArrivalLoad(double delaySeconds) {
+        return LoadMeter.LOAD_PER_QUERY * startRate * delaySeconds;
     }
 }

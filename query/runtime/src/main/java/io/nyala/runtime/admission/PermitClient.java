@@ -39,6 +39,8 @@ public final class PermitClient implements AutoCloseable {
     @GuardedBy("this")
     private boolean isClosed;
 
+    private volatile boolean holdsPermit;
+
     public PermitClient(RpcTransport transport, ResourceRequest resources) {
         this.transport = transport;
         this.resources = resources;
@@ -51,6 +53,11 @@ public final class PermitClient implements AutoCloseable {
                 .sorted(Comparator.comparing(target -> target.worker().name()))
                 .toList());
         return grantFuture;
+    }
+
+    /** Whether the first of the workers has granted its permit, so that the query has left the queue that all arrivals join. */
+    public boolean holdsPermit() {
+        return holdsPermit;
     }
 
     /** Releases the permits, and leaves any queue. */
@@ -66,6 +73,9 @@ public final class PermitClient implements AutoCloseable {
         CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
             int refusedIndex =
                     answers.stream().map(CompletableFuture::join).toList().indexOf(false);
+            if (refusedIndex != 0) {
+                holdsPermit = true;
+            }
             if (refusedIndex < 0) {
                 grantFuture.complete(null);
                 return;
@@ -79,6 +89,7 @@ public final class PermitClient implements AutoCloseable {
     private void awaitTarget(Target target, List<Target> laterTargets) {
         requestPermit(target, true).thenAccept(isGranted -> {
             if (isGranted) {
+                holdsPermit = true;
                 tryTargets(laterTargets);
             } else {
                 awaitTarget(target, laterTargets);

@@ -11,6 +11,7 @@ import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.setting.GroupOption;
 import io.nyala.runtime.setting.ResourceGroup;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Waits for the grants of admission on the session's thread, and meanwhile shows query as queued. */
@@ -44,15 +45,26 @@ record AdmissionWaiter(AdmittedQuery.Services services, QueryThread thread, Trac
     }
 
     <T> T awaitGrant(CompletableFuture<T> grantFuture, Supplier<String> reasonSupplier, long pollNanos) {
+        return awaitGrant(grantFuture, reasonSupplier, pollNanos, _ -> {});
+    }
+
+    /** @param timeoutCheck receives the nanoseconds since this call at each poll, and may throw */
+    <T> T awaitGrant(
+            CompletableFuture<T> grantFuture,
+            Supplier<String> reasonSupplier,
+            long pollNanos,
+            LongConsumer timeoutCheck) {
         query.checkCancellation();
         if (grantFuture.isDone()) {
             return Futures.awaitResult(grantFuture);
         }
-        long startNanos = System.nanoTime() - query.getInfo().getQueuedNanos();
+        long callNanos = System.nanoTime();
+        long startNanos = callNanos - query.getInfo().getQueuedNanos();
         grantFuture.whenComplete((_, _) -> thread.wakeThread());
         services.queuedCount().incrementAndGet();
         try {
             while (!grantFuture.isDone()) {
+                timeoutCheck.accept(System.nanoTime() - callNanos);
                 recordState("queued", reasonSupplier.get(), startNanos);
                 thread.awaitEvents(pollNanos);
                 services.admission().admitWaiters();

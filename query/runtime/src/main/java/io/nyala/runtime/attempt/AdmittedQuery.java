@@ -119,7 +119,13 @@ final class AdmittedQuery {
                 waiter.awaitGrant(
                         permits.acquirePermits(estimateNodeBytes(request, schedule)),
                         () -> "other large queries hold the memory permits of its workers",
-                        PERMIT_POLL_NANOS);
+                        PERMIT_POLL_NANOS,
+                        waitNanos -> {
+                            // In a standing queue each first permit is granted just before the timeout.
+                            if (!request.isWrite() && !permits.holdsPermit()) {
+                                services.congestion().checkPermitWait(waitNanos);
+                            }
+                        });
                 schedule = isCurrent(schedule) ? schedule : supervisor.createSchedule();
             } else if (services.congestion().isCongested() && !request.isWrite()) {
                 services.congestion()

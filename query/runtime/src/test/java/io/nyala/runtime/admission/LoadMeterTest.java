@@ -108,6 +108,56 @@ class LoadMeterTest {
     }
 
     @Test
+    void aTenthOfTheWorkersStartSheddingOnlyWithTheArrivalsOfTwoSeconds() {
+        startsPerSecond = 100;
+        CongestionMonitor monitor = createMonitor(createView(0, 0), 100);
+
+        recordViews(monitor, createView(WORKER_COUNT / 10, 19_000), 60);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, createView(WORKER_COUNT / 10, 21_000), 26);
+        assertThat(monitor.isShedding()).isTrue();
+    }
+
+    @Test
+    void aPermitWaitTimesOutOnlyDuringALastingCongestion() {
+        long timeoutNanos = CongestionMonitor.PERMIT_TIMEOUT.toNanos();
+        MembershipView congested = createView(WORKER_COUNT / 10, 700);
+        CongestionMonitor monitor = createMonitor(createView(WORKER_COUNT, measureLoad(20, 5 * SECOND_NANOS)), 60);
+        recordViews(monitor, congested, 10);
+        monitor.checkPermitWait(100 * timeoutNanos);
+
+        recordViews(monitor, congested, 60);
+        monitor.checkPermitWait(timeoutNanos);
+        assertThatThrownBy(() -> monitor.checkPermitWait(timeoutNanos + 1))
+                .hasMessage("the cluster is overloaded: the query has waited 15 s for a memory permit");
+
+        recordViews(monitor, createView(0, 0), 10);
+        monitor.checkPermitWait(100 * timeoutNanos);
+    }
+
+    @Test
+    void aNarrowReadIsExemptUpToTwiceTheCost() {
+        MembershipView view = createView(WORKER_COUNT, 1500);
+        MembershipView half = new MembershipView(view.getWorkers().subList(0, WORKER_COUNT / 2));
+        CongestionMonitor monitor = createMonitor(view, 60);
+
+        assertThat(countAdmittedReads(monitor, half, 1.5e9)).isEqualTo(1000);
+        assertThat(countAdmittedReads(monitor, half, 1.7e9)).isLessThan(300);
+    }
+
+    @Test
+    void aStepFromALowRateStartsNoSheddingDuringTheWarmUp() {
+        startsPerSecond = 5;
+        CongestionMonitor monitor = createMonitor(createView(0, 0), 120);
+        startsPerSecond = 100;
+
+        recordViews(monitor, createView(WORKER_COUNT, 20_000), 80);
+        assertThat(monitor.isShedding()).isFalse();
+        recordViews(monitor, createView(WORKER_COUNT, 20_000), 10);
+        assertThat(monitor.isShedding()).isTrue();
+    }
+
+    @Test
     void repeatedBurstsStartNoShedding() {
         CongestionMonitor monitor = createMonitor(createView(0, 0), 1);
         for (int burstIndex = 0; burstIndex < 30; burstIndex++) {
