@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,9 +94,14 @@ final class MemberRecords {
      *
      * @param localMember null on a node that is no worker
      */
-    MembershipView buildView(@Nullable Member localMember, Predicate<String> isReachable) {
+    MembershipView buildView(@Nullable Member localMember, PeerMonitor monitor) {
         List<WorkerInfo> workers = new ArrayList<>(peers.size() + 1);
-        peers.forEach((name, member) -> workers.add(WorkerInfo.createFrom(member, 0, isReachable.test(name))));
+        peers.forEach((name, member) -> workers.add(WorkerInfo.createFrom(
+                monitor.isPeerConnecting(name)
+                        ? member.toBuilder().setSlow(true).build()
+                        : member,
+                0,
+                monitor.isReachable(name))));
         if (localMember != null) {
             Member published = findPublishedLocalMember();
             Member member = localMember.toBuilder()

@@ -125,8 +125,14 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         controlLoop.execute(() -> {
             joined = true;
             records.getPeers().forEach(this::monitorPeer);
+            peerMonitor.startConnecting();
             announceLocalMember();
         });
+    }
+
+    /** Completes after joinCluster, once this worker has opened its connections. Until then its peers avoid it. */
+    public CompletableFuture<Void> getConnectedFuture() {
+        return peerMonitor.getConnectedFuture();
     }
 
     /** Tells the other nodes to give this worker no new work. */
@@ -200,6 +206,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     @Override
     public void close() {
         subscriber.close();
+        getConnectedFuture().complete(null);
         controlLoop.execute(() -> heartbeatTimer.close());
     }
 
@@ -275,6 +282,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         return PeerHello.newBuilder()
                 .setSender(getLocalMember())
                 .setReceiver(records.getPeer(peerName))
+                .setIsConnecting(peerMonitor.isLocalWorkerConnecting())
                 .build();
     }
 
@@ -282,6 +290,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
         if (records.acceptFromPeer(hello.getSender())) {
             scheduleViewUpdate();
         }
+        peerMonitor.recordHello(hello);
         if (hello.getReceiver().getName().equals(localName)) {
             rejoinIfDead(hello.getReceiver());
         }
@@ -351,8 +360,7 @@ public final class MembershipClient implements MembershipService, AutoCloseable 
     }
 
     private MembershipView buildView() {
-        MembershipView baseView =
-                records.buildView(config.rack() == null ? null : getLocalMember(), peerMonitor::isReachable);
+        MembershipView baseView = records.buildView(config.rack() == null ? null : getLocalMember(), peerMonitor);
         // The last digest before an outage may show congestion, for which queries would be refused until it ends.
         figures.setBaseView(baseView, link.isConnected() ? records.getPublishedNames() : List.of());
         return figures.getView();

@@ -12,7 +12,7 @@ import io.nyala.rpc.RpcTransport;
  *
  * @param load the worker's last reported load, rounded down to three significant bits; 0 while the health service
  *     is unreachable
- * @param slow a coordinator has recently reported it as late relative to its peers
+ * @param slow a coordinator has recently reported it as late relative to its peers, or it is still connecting to them
  * @param draining it is about to stop: it still serves, but should get no new work
  */
 public record WorkerInfo(

@@ -43,6 +43,7 @@ import io.nyala.pgwire.PgServerConfig;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
+import io.nyala.runtime.attempt.QueryRunner;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.derived.DerivedStore;
 import io.nyala.storage.disk.DiskWatchdog;
@@ -71,10 +72,9 @@ import org.slf4j.LoggerFactory;
 /** A worker's process. It joins the cluster once it can run fragments, and accepts clients once it has metadata. */
 final class WorkerNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
-    /** The time for the other coordinators to learn that this worker is draining. */
+    /** The time for the other coordinators to learn that this worker is draining. Each start message renews it. */
     private static final Duration DRAIN_NOTICE = Duration.ofMillis(300);
 
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
     private static final Duration CACHE_CHARGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration WAIT_NOTICE_INTERVAL = Duration.ofSeconds(10);
 
@@ -91,6 +91,7 @@ final class WorkerNode implements Node {
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
     private volatile Instant metadataAppliedAt = Instant.EPOCH;
     private volatile @Nullable PgServer sqlServer;
+    private volatile boolean hasJoined;
 
     WorkerNode(DaemonContext context) throws IOException {
         this.context = context;
@@ -201,9 +202,15 @@ final class WorkerNode implements Node {
                     settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("warm-up"),
                     settings.getValue(DaemonSetting.WARM_UP_ROUNDS),
                     settings.getValue(DaemonSetting.WARM_UP_TIMEOUT),
-                    () -> WarmUp.hasSteadyWork(coordinator)));
+                    () -> {
+                        // The remaining rounds would take most of a processor from the handshakes.
+                        if (hasJoined) {
+                            membership.getConnectedFuture().join();
+                        }
+                        return WarmUp.hasSteadyWork(coordinator);
+                    }));
         }
-        membership.joinCluster();
+        connectToPeers();
         while (!metadataLoaded.await(WAIT_NOTICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
             if (getHaltReason().isDone()) {
                 return;
@@ -322,6 +329,14 @@ final class WorkerNode implements Node {
         }
     }
 
+    private void connectToPeers() {
+        long startNanos = System.nanoTime();
+        membership.joinCluster();
+        hasJoined = true;
+        membership.getConnectedFuture().join();
+        LOG.info("Connected to the known workers in {} ms", (System.nanoTime() - startNanos) / 1_000_000);
+    }
+
     private void startSystemLogs(Path dataDirectory) throws IOException {
         Settings settings = context.settings;
         SystemLogService logs = context.addResource(new SystemLogService(
@@ -358,11 +373,13 @@ final class WorkerNode implements Node {
         long startNanos = System.nanoTime();
         membership.startDraining();
         server.drainConnections(timeout);
-        Thread.sleep(DRAIN_NOTICE);
-        while (coordinator.getQueryRunner().getHostedAttemptCount() > 0
-                && System.nanoTime() - startNanos < timeout.toNanos()) {
-            Thread.sleep(POLL_INTERVAL);
-        }
+        QueryRunner runner = coordinator.getQueryRunner();
+        long startCount;
+        do {
+            startCount = runner.getReceivedStartCount();
+            Thread.sleep(DRAIN_NOTICE);
+        } while ((runner.getReceivedStartCount() != startCount || runner.getHostedAttemptCount() > 0)
+                && System.nanoTime() - startNanos < timeout.toNanos());
     }
 
     /** Class initializers read these files, and a later lack of descriptors or of temporary space would fail them permanently. */

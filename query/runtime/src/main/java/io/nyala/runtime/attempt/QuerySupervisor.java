@@ -47,8 +47,8 @@ public final class QuerySupervisor implements AutoCloseable {
     private static final long PROFILE_WAIT_NANOS = 500_000_000;
     private static final double MAX_HEDGING_TAIL_FACTOR = 4;
 
-    /** How many attempts that met a missing or corrupt replica do not count toward max_query_attempts. */
-    private static final int MAX_DAMAGED_REPLICA_COUNT = 100;
+    /** How many attempts that met a damaged replica or a stopping worker do not count toward max_query_attempts. */
+    private static final int MAX_EXEMPT_ATTEMPT_COUNT = 100;
 
     private record PendingRetry(long dueNanos, NyalaException cause) {}
 
@@ -67,7 +67,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private long profileDeadlineNanos;
     private boolean isHedgingDisabled;
     private int attemptCount;
-    private int damagedReplicaCount;
+    private int exemptAttemptCount;
     private int nodeCount;
     private long discardedCpuNanos;
     private long lastSilenceNanos;
@@ -205,14 +205,14 @@ public final class QuerySupervisor implements AutoCloseable {
             return;
         }
         // Each such failure excludes another replica, and an attempt stops at its first one.
-        if (failure.getKind() == Failure.Kind.REPLICA
-                && error.hasKind(ErrorKind.CORRUPTION)
+        boolean isDamagedReplica = failure.getKind() == Failure.Kind.REPLICA && error.hasKind(ErrorKind.CORRUPTION);
+        if ((isDamagedReplica || isCausedByDraining(failure))
                 && request.options().maxAttemptCount() > 1
-                && damagedReplicaCount < MAX_DAMAGED_REPLICA_COUNT) {
-            damagedReplicaCount++;
+                && exemptAttemptCount < MAX_EXEMPT_ATTEMPT_COUNT) {
+            exemptAttemptCount++;
         }
         if (failure.getKind() == Failure.Kind.STATEMENT
-                || attemptCount - damagedReplicaCount >= request.options().maxAttemptCount()
+                || attemptCount - exemptAttemptCount >= request.options().maxAttemptCount()
                 || isPartitioned(failure)) {
             throw error;
         }
@@ -225,6 +225,11 @@ public final class QuerySupervisor implements AutoCloseable {
         } else {
             startRetry(error);
         }
+    }
+
+    private boolean isCausedByDraining(Failure failure) {
+        WorkerInfo worker = runtime.getMembership().getView().findWorker(failure.getWorkerName());
+        return worker != null && worker.draining() && !worker.name().equals(getLocalName());
     }
 
     private void startRetry(NyalaException cause) {

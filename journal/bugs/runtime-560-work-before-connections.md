@@ -1,0 +1,9 @@
+# Reads failed on workers that were starting or stopping
+
+**Symptom.** During a rolling upgrade of 250 one-core workers, reads failed with "cannot send rows to worker".
+
+**Cause.** A starting worker got fragments while hundreds of its handshakes were pending, and each stopping worker could cost one of three attempts.
+
+**Fix.** See [worker-start.md](../worker-start.md).
+
+**Test.** `RestartingWorkersTest`. It does not reproduce the handshake timeout itself.
