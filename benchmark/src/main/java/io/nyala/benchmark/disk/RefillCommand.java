@@ -2,10 +2,12 @@ package io.nyala.benchmark.disk;
 
 import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.common.FileTrees;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -108,6 +111,10 @@ public final class RefillCommand implements Callable<Integer> {
 
     private String measureRefill(BenchmarkCluster cluster, String targetName, long fileBytes) throws Exception {
         long startNanos = System.nanoTime();
+        Path dataDirectory = directory.resolve("cluster/data").resolve(targetName);
+        FutureTask<Double> steadyRate =
+                new FutureTask<>(() -> measureSteadyRate(dataDirectory.toFile(), fileCount * fileBytes));
+        Thread.ofPlatform().daemon().start(steadyRate);
         cluster.runCommand("start-node", List.of(targetName));
         BenchmarkCluster.Worker target = cluster.listWorkers().getLast();
         String sql = "SELECT sum(replica_count) >= %d FROM system.disks WHERE node_name = '%s'"
@@ -119,8 +126,34 @@ public final class RefillCommand implements Callable<Integer> {
         }
         double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
         double byteCount = (double) (fileCount * fileBytes);
-        return "Start and refill of %.1f GB: %.1f s, %.0f MB/s"
-                .formatted(byteCount / 1e9, elapsedSeconds, byteCount / elapsedSeconds / 1e6);
+        return "Start and refill of %.1f GB: %.1f s, %.0f MB/s; from 10%% to 90%% of the bytes: %.0f MB/s"
+                .formatted(byteCount / 1e9, elapsedSeconds, byteCount / elapsedSeconds / 1e6, steadyRate.get() / 1e6);
+    }
+
+    /** Returns the bytes per second at which dataDirectory grows from 10% to 90% of totalBytes. */
+    private static double measureSteadyRate(File dataDirectory, long totalBytes) throws InterruptedException {
+        long startBytes = waitUntilSize(dataDirectory, totalBytes / 10);
+        long startNanos = System.nanoTime();
+        long endBytes = waitUntilSize(dataDirectory, totalBytes / 10 * 9);
+        return (endBytes - startBytes) * 1e9 / (System.nanoTime() - startNanos);
+    }
+
+    private static long waitUntilSize(File tree, long minBytes) throws InterruptedException {
+        while (true) {
+            long sizeBytes = measureSize(tree);
+            if (sizeBytes >= minBytes) {
+                return sizeBytes;
+            }
+            Thread.sleep(200);
+        }
+    }
+
+    /** Unlike Files.walk, this tolerates files that are renamed meanwhile. */
+    private static long measureSize(File tree) {
+        File[] children = tree.listFiles();
+        return children == null
+                ? tree.length()
+                : Arrays.stream(children).mapToLong(RefillCommand::measureSize).sum();
     }
 
     /** Every phase has the same queries and Poisson arrivals. A latency counts from the arrival. */
