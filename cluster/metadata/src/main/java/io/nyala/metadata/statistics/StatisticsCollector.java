@@ -37,14 +37,17 @@ public final class StatisticsCollector {
 
     /** Adds every row of vector to the column at columnIndex. */
     public void addVector(int columnIndex, Vector vector) {
-        addVector(columnIndex, vector, vector.toFlat());
+        addVector(columnIndex, vector, vector.toFlat(), null);
     }
 
-    /** @param values has each value of vector, NULL included, that no earlier vector had, and none that vector lacks */
-    public void addVector(int columnIndex, Vector vector, FlatVector values) {
+    /**
+     * @param values has each value of vector, NULL included, that no earlier vector had, and none that vector lacks
+     * @param extremes those of values, if the caller has computed them
+     */
+    public void addVector(int columnIndex, Vector vector, FlatVector values, @Nullable Extremes extremes) {
         ColumnCollector collector = collectors.get(columnIndex);
         collector.countRows(vector, values.nulls() != null || collector.nullCount > 0);
-        collector.addValues(values, null);
+        collector.addValues(values, null, extremes);
     }
 
     /** Adds every row of batch to the columns and to both digests. A NULL affects neither, nor does ADD COLUMN. */
@@ -97,7 +100,7 @@ public final class StatisticsCollector {
         /** Adds the hash of each value to its entry of rowHashes. */
         void addVector(FlatVector vector, long[] rowHashes) {
             countRows(vector, vector.nulls() != null);
-            addValues(vector, rowHashes);
+            addValues(vector, rowHashes, null);
         }
 
         void countRows(Vector vector, boolean mayHaveNull) {
@@ -119,7 +122,7 @@ public final class StatisticsCollector {
             }
         }
 
-        void addValues(FlatVector vector, long @Nullable [] rowHashes) {
+        void addValues(FlatVector vector, long @Nullable [] rowHashes, @Nullable Extremes extremes) {
             long[] hashes = vector instanceof LongVector longs ? longs.values() : hashRows(vector);
             boolean[] nulls = vector.nulls();
             int size = vector.size();
@@ -130,7 +133,7 @@ public final class StatisticsCollector {
                 }
             }
             if (!(vector instanceof NestedVector)) {
-                extendRange(vector, Extremes.findExtremes(vector, 0, size));
+                extendRange(vector, extremes == null ? Extremes.findExtremes(vector, 0, size) : extremes);
             }
         }
 

@@ -23,14 +23,15 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DictionaryVector;
+import io.nyala.vector.Extremes;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.NestedVector;
 import io.nyala.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
@@ -46,6 +47,14 @@ final class FileInspector {
             FileAttributes bounds,
             List<String> warnings,
             FileOrigin origin) {}
+
+    private interface VectorConsumer {
+        /**
+         * @param values at least those values of vector that no earlier vector of the chunk had
+         * @param extremes those of values, or null for a nested type
+         */
+        void acceptVector(Vector vector, FlatVector values, @Nullable Extremes extremes);
+    }
 
     private final ParquetInput input;
     private final ParquetFooter footer;
@@ -79,12 +88,12 @@ final class FileInspector {
             FileColumn.Supported source = matches.get(column);
             if (layout.partitionKey().contains(column)) {
                 if (source != null) {
-                    readColumn(column, source, (_, values) -> recordKeyValue(column, values));
+                    readColumn(column, source, (_, values, _) -> recordKeyValue(column, values));
                 }
             } else if (source != null) {
                 int columnIndex = layout.columns().indexOf(column);
-                readColumn(column, source, (vector, values) -> {
-                    collector.addVector(columnIndex, vector, values);
+                readColumn(column, source, (vector, values, extremes) -> {
+                    collector.addVector(columnIndex, vector, values, extremes);
                     bounds.addVector(columnIndex, values);
                 });
                 namesByColumnId.put(column.id(), source.name());
@@ -106,8 +115,7 @@ final class FileInspector {
                 footer.origin());
     }
 
-    /** @param consumer receives each vector, and at least those of its values that no earlier one of the chunk had */
-    private void readColumn(Column column, FileColumn.Supported source, BiConsumer<Vector, FlatVector> consumer) {
+    private void readColumn(Column column, FileColumn.Supported source, VectorConsumer consumer) {
         ColumnMatcher.checkJsonbWriter(column, source, footer);
         WriterZone zone = findWriterZone(column, source);
         if (zone != null && !Feature.WRITER_ZONES.isEnabledAt(featureLevel)) {
@@ -137,13 +145,15 @@ final class FileInspector {
                         ? encoded.selectNewEntries(isKnownEntry)
                         : vector.toFlat();
                 ValueValidator.validateValues(column, values);
-                if (!verifier.verifyRows(vector, values)) {
+                Extremes extremes =
+                        values instanceof NestedVector ? null : Extremes.findExtremes(values, 0, values.size());
+                if (!verifier.verifyRows(vector, values, extremes)) {
                     throw new NyalaException(
                                     SqlState.DATA_CORRUPTED,
                                     "the statistics of column \"" + source.name() + "\" do not match its values")
                             .withHint(REWRITE_HINT);
                 }
-                consumer.accept(vector, values);
+                consumer.acceptVector(vector, values, extremes);
             }
         }
     }

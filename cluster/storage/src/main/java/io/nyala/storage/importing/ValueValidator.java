@@ -58,7 +58,7 @@ public final class ValueValidator {
         } else if (vector instanceof Int128Vector numbers) {
             validateWideNumbers(name, type, numbers);
         } else if (vector instanceof BytesVector bytes && type.kind() != TypeKind.BYTEA) {
-            for (int row = 0; row < bytes.size(); row++) {
+            for (int row = countPlainTextRows(type, bytes); row < bytes.size(); row++) {
                 if (!bytes.isNull(row)) {
                     validateText(name, type, bytes, row);
                     if (type.kind().isJson()) {
@@ -101,7 +101,7 @@ public final class ValueValidator {
             default -> -maximum - 1;
         };
         long[] values = vector.values();
-        for (int row = 0; row < vector.size(); row++) {
+        for (int row = 0; maximum < Long.MAX_VALUE && row < vector.size(); row++) {
             if ((values[row] < minimum || values[row] > maximum) && !vector.isNull(row)) {
                 throw createRangeError(name, type);
             }
@@ -116,6 +116,23 @@ public final class ValueValidator {
                 throw createRangeError(name, type);
             }
         }
+    }
+
+    /** Returns the number of leading rows that are valid because they are NULL, or ASCII of a type without further rules. */
+    private static int countPlainTextRows(DataType type, BytesVector vector) {
+        if (!type.equals(DataType.TEXT)) {
+            return 0;
+        }
+        byte[] data = vector.data();
+        int[] starts = vector.starts();
+        int[] lengths = vector.lengths();
+        boolean[] nulls = vector.nulls();
+        for (int row = 0; row < vector.size(); row++) {
+            if ((nulls == null || !nulls[row]) && !isAsciiText(data, starts[row], lengths[row])) {
+                return row;
+            }
+        }
+        return vector.size();
     }
 
     private static void validateText(String name, DataType type, BytesVector vector, int row) {

@@ -51,17 +51,23 @@ public final class BoundsVerifier {
 
     /** Returns whether the next rows of the chunk lie within their bounds, and are in its Bloom filter. */
     public boolean verifyRows(FlatVector vector) {
-        return verifyRows(vector, vector);
+        return verifyRows(vector, vector, null);
     }
 
-    /** @param values has each value of vector, NULL included, that no earlier vector had, and none that vector lacks */
-    public boolean verifyRows(Vector vector, FlatVector values) {
+    /**
+     * @param values has each value of vector, NULL included, that no earlier vector had, and none that vector lacks
+     * @param extremes those of values, if the caller has computed them
+     */
+    public boolean verifyRows(Vector vector, FlatVector values, @Nullable Extremes extremes) {
         boolean isValid = hasValidOffsets && bloomFilterTest.test(values);
         FlatVector rows = null;
         for (int firstRow = 0; firstRow < vector.size(); ) {
             ValueBounds.OfPage page = pages.get(pageIndex);
             int endRow = Math.min(page.endRow() - nextRow, vector.size());
-            if (pages.size() == 1) {
+            if (extremes != null && (pages.size() == 1 || (values == vector && endRow - firstRow == vector.size()))) {
+                isValid &= containsExtremes(page.bounds(), values, extremes)
+                        && containsExtremes(chunkBounds, values, extremes);
+            } else if (pages.size() == 1) {
                 isValid &= containsRows(page.bounds(), values, 0, values.size());
             } else if (endRow - firstRow == vector.size() && vector instanceof DictionaryVector encoded) {
                 FlatVector entries = encoded.selectUsedEntries();
