@@ -108,6 +108,15 @@ public final class FileDeleter {
      * may have committed are kept.
      */
     public void reclaimFiles() {
+        reclaimFiles(true);
+    }
+
+    /** As reclaimFiles, but ignores the copies of other workers' sets, which this worker may be about to join. */
+    public void reclaimUnreferencedFiles() {
+        reclaimFiles(false);
+    }
+
+    private void reclaimFiles(boolean releasesSets) {
         claimDisks();
         LongSet unreferencedIds = replicas.copyFileIds();
         MetadataSnapshot snapshot = services.awaitCurrentSnapshot();
@@ -122,7 +131,7 @@ public final class FileDeleter {
         });
         storedSetIds
                 .intStream()
-                .filter(setId -> !isSetRetained(snapshot, setId))
+                .filter(setId -> releasesSets && !isSetRetained(snapshot, setId))
                 .forEach(setId -> dueNanosByReleasedSetId.putIfAbsent(setId, clock.getNanos()));
         long keptCount = 0;
         LongStream.Builder closedFileIds = LongStream.builder();

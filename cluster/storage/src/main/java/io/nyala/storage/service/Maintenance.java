@@ -144,6 +144,12 @@ public final class Maintenance {
                 deleter.reclaimFiles();
             }
         });
+        // A deletion record does not affect a copy that is installed after it.
+        startPolling("reclamation after a repair", () -> {
+            if (copier.pollRepairCompletion()) {
+                deleter.reclaimUnreferencedFiles();
+            }
+        });
         startPolling("repair", reconciler::moveReplicaSets);
         startPolling(
                 "restoration of uncommitted files", () -> committer.restoreAnnouncedFiles(reports::getDiskChangeCount));

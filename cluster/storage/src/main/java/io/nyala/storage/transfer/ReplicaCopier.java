@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -72,6 +73,8 @@ public final class ReplicaCopier {
 
     private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_REPAIRS, true);
 
+    private final AtomicBoolean hasRepairedFile = new AtomicBoolean();
+
     /** @param executor runs tasks that block */
     public ReplicaCopier(
             StorageConfig config,
@@ -103,6 +106,11 @@ public final class ReplicaCopier {
 
     public static long getRepairCostBytes(FileIdentity file) {
         return Math.max(file.sizeBytes(), RepairRate.MIN_COST_BYTES);
+    }
+
+    /** Returns true once after repairs have added replicas, as soon as none is running. For one consumer. */
+    public boolean pollRepairCompletion() {
+        return repairPermits.availablePermits() == MAX_CONCURRENT_REPAIRS && hasRepairedFile.getAndSet(false);
     }
 
     public void registerHandler() {
@@ -321,9 +329,10 @@ public final class ReplicaCopier {
     /** Returns an error, since throwing it would interrupt the other copies of the request. */
     private Optional<NyalaException> repairFile(FileIdentity file, CopyRequest request) {
         repairPermits.acquireUninterruptibly();
+        boolean isNewCopy = true;
         try {
             try {
-                copyFile(file, request, repairThrottle);
+                isNewCopy = copyFile(file, request, repairThrottle);
             } catch (ReplicaFailureException e) {
                 if (!replicas.copyFromOfflineDisk(file) && !restoreSource.copyFile(file, replicas)) {
                     throw e;
@@ -334,6 +343,9 @@ public final class ReplicaCopier {
         } catch (IOException | NyalaException e) {
             return Optional.of(StorageErrors.convertWriteError(e));
         } finally {
+            if (isNewCopy && replicas.containsFile(file.fileId())) {
+                hasRepairedFile.set(true);
+            }
             repairPermits.release();
         }
     }

@@ -95,6 +95,32 @@ class SeveralDisksTest {
     }
 
     @Test
+    void aReplicaWhoseFileIsDeletedDuringItsRestorationIsReclaimed(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root.resolve("cluster"), 3, Map.of())) {
+            cluster.createShipments();
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
+            Path disk = cluster.nodes().getDataDirectory("worker-1");
+            cluster.nodes().killNodes("worker-1");
+            for (Path replica :
+                    cluster.listStoredFiles("worker-1").stream().skip(1).toList()) {
+                Files.delete(replica);
+            }
+            Path trigger = Files.createFile(disk.resolve("files/block-fsyncs"));
+            BlockedFileCalls.restartWorkers(cluster.nodes(), root.resolve("faults.so"));
+            waitUntil(
+                    "a restored replica waits for its fsync",
+                    () -> Files.exists(trigger.resolveSibling("has-blocked")) && hasUnfinishedFile(disk));
+
+            cluster.query(1, "TRUNCATE shipments");
+            cluster.waitUntilDiskMatchesMetadata("worker-1");
+            Files.delete(trigger);
+            waitUntil("the restored replicas are installed", () -> !hasUnfinishedFile(disk));
+
+            cluster.waitUntilDiskMatchesMetadata("worker-1");
+        }
+    }
+
+    @Test
     void replicasMoveToOtherWorkersIfTheRemainingDiskIsFull(@TempDir Path root) throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root.resolve("cluster"), 4, Map.of("repair-delay", "1s"))) {
             cluster.nodes().stopNodes("worker-1");
