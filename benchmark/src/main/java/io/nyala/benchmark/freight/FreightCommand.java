@@ -7,7 +7,6 @@ import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.FreightLoader;
 import io.nyala.benchmark.freight.driver.RunEvaluation;
 import io.nyala.benchmark.freight.driver.RunRecord;
-import io.nyala.benchmark.freight.driver.RunReport;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.peer.CacheCommand;
@@ -108,7 +107,7 @@ public final class FreightCommand {
         }
         run.writeFile(recordFile);
         System.out.println("Answers are not checked yet.");
-        new RunReport(run).printReport(System.out);
+        RunEvaluation.printReports(run, Set.of());
         return 0;
     }
 

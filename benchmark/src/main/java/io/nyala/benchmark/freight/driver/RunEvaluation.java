@@ -16,13 +16,7 @@ public final class RunEvaluation {
      */
     public static int evaluateRun(RunRecord run, double checkedShare, Set<Integer> faultedIndexes) {
         RunRecord checkedRun = new AnswerChecker(run).checkSample(checkedShare);
-        Predicate<QueryOutcome> isFaulted =
-                query -> faultedIndexes.contains(query.workerIndex()) || run.hasFaultedSession(query);
-        printPart("Sessions on the faulted workers", checkedRun.selectQueries(isFaulted));
-        RunRecord unfaultedRun = checkedRun.selectQueries(isFaulted.negate());
-        printPart("The greedy role", unfaultedRun.selectQueries(QueryOutcome::isGreedy));
-        RunReport report = new RunReport(unfaultedRun.selectQueries(query -> !query.isGreedy()));
-        report.printReport(System.out);
+        RunReport report = printReports(checkedRun, faultedIndexes);
         List<QueryOutcome> answers =
                 run.selectQueries(query -> query.error() == null).queries();
         long wrongCount = new RunReport(checkedRun).countWrongAnswers();
@@ -34,6 +28,18 @@ public final class RunEvaluation {
                 answers.size(),
                 wrongCount);
         return wrongCount > 0 || report.hasFailures() ? 1 : 0;
+    }
+
+    /** Prints the sessions on faulted workers, the greedy role and the remaining queries apart, and returns the last report. */
+    public static RunReport printReports(RunRecord run, Set<Integer> faultedIndexes) {
+        Predicate<QueryOutcome> isFaulted =
+                query -> faultedIndexes.contains(query.workerIndex()) || run.hasFaultedSession(query);
+        printPart("Sessions on the faulted workers", run.selectQueries(isFaulted));
+        RunRecord unfaultedRun = run.selectQueries(isFaulted.negate());
+        printPart("The greedy role", unfaultedRun.selectQueries(QueryOutcome::isGreedy));
+        RunReport report = new RunReport(unfaultedRun.selectQueries(query -> !query.isGreedy()));
+        report.printReport(System.out);
+        return report;
     }
 
     private static void printPart(String title, RunRecord part) {
