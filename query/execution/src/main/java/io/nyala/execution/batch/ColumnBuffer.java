@@ -8,6 +8,7 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.PhysicalType;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.function.LongSupplier;
@@ -51,6 +52,10 @@ public final class ColumnBuffer {
 
     /** Appends rowCount copies of an integer. For as long as all rows are equal, build returns a ConstantVector. */
     void appendConstant(long value, int rowCount) {
+        // Only strings have dictionary ids, so a buffer never holds both ids and a constant.
+        if (type.getPhysicalType() != PhysicalType.LONG) {
+            throw new IllegalStateException("appendConstant needs an integer type, not " + type);
+        }
         if (flatValues == null && (constantCount == 0 || value == constantValue)) {
             constantValue = value;
             constantCount += rowCount;
