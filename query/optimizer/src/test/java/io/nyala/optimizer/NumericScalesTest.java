@@ -35,6 +35,12 @@ final class NumericScalesTest {
     }
 
     @Test
+    void groupsByArithmeticOnARoundedQuotientInAFixedScale() {
+        assertThat(explainQuery("SELECT floor(weight / 2.5) * 2.5 + 1, count(*) FROM shipments GROUP BY 1"))
+                .containsPattern("\\+ 1\\)::numeric\\(\\d+,1\\)");
+    }
+
+    @Test
     void keepsAVolatileChoiceInOneExpression() {
         assertThat(explainQuery("SELECT sum(CASE WHEN random() < 0.5 THEN 0.25 ELSE 0 END) FROM shipments"))
                 .containsOnlyOnce("random()")

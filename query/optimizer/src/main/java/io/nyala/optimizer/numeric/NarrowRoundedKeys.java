@@ -13,14 +13,17 @@ import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Groups by a rounded quotient, such as floor(price / 10), in a fixed-scale type, so that it takes the paths of integers. */
+/** Groups by a rounded quotient, such as floor(price / 10) * 10, in a fixed-scale type, so that it takes the paths of integers. */
 public final class NarrowRoundedKeys implements OptimizerRule {
     private static final Set<String> ROUNDING_FUNCTIONS = Set.of("round", "trunc", "floor", "ceil", "ceiling");
+
+    private static final Set<String> OPERATORS = Set.of("+", "-", "*");
 
     private final ColumnAllocator allocator;
 
@@ -65,6 +68,11 @@ public final class NarrowRoundedKeys implements OptimizerRule {
 
     /** Returns a type with the scale of value that holds all its results, or unconstrained numeric. */
     private static DataType findRoundedType(Expression value) {
+        if (value instanceof Call call
+                && OPERATORS.contains(call.name())
+                && call.arguments().size() == 2) {
+            return findResultType(call);
+        }
         if (!(value instanceof Call rounding
                 && ROUNDING_FUNCTIONS.contains(rounding.name())
                 && rounding.arguments().getFirst() instanceof Call quotient
@@ -79,5 +87,27 @@ public final class NarrowRoundedKeys implements OptimizerRule {
         return dividend.isFixedNumeric() && divisor.isFixedNumeric() && scale >= 0 && scale <= DataType.MAX_PRECISION
                 ? Decimals.getExactType(Decimals.getIntegerDigits(dividend) + divisor.scale() + 1, (int) scale)
                 : DataType.NUMERIC;
+    }
+
+    private static DataType findResultType(Call operation) {
+        DataType left = findOperandType(operation.arguments().getFirst());
+        DataType right = findOperandType(operation.arguments().getLast());
+        if (!operation.type().equals(DataType.NUMERIC) || !left.isFixedNumeric() || !right.isFixedNumeric()) {
+            return DataType.NUMERIC;
+        }
+        int leftDigits = Decimals.getIntegerDigits(left);
+        int rightDigits = Decimals.getIntegerDigits(right);
+        return operation.name().equals("*")
+                ? Decimals.getExactType(leftDigits + rightDigits, left.scale() + right.scale())
+                : Decimals.getExactType(Math.max(leftDigits, rightDigits) + 1, Math.max(left.scale(), right.scale()));
+    }
+
+    private static DataType findOperandType(Expression operand) {
+        if (operand.type().isFixedNumeric()) {
+            return operand.type();
+        }
+        return operand instanceof Literal(BigDecimal number, DataType _) && number.scale() >= 0
+                ? Decimals.getExactType(Math.max(1, number.precision() - number.scale()), number.scale())
+                : findRoundedType(operand);
     }
 }
