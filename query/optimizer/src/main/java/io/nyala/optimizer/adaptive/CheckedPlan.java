@@ -51,7 +51,7 @@ public final class CheckedPlan {
                 && !state.hasRecursion()
                 && context.snapshot().hasFeature(Feature.ADAPTIVE_JOINS);
         limits = isChecked && context.isEnabled(OptionalRule.REVISE_JOINS)
-                ? new JoinLimits(root, uncheckedQuery, state)
+                ? new JoinLimits(root, orderedJoins, uncheckedQuery, state)
                 : null;
         query = uncheckedQuery.withChecks(new PlanChecks(
                 isChecked
@@ -79,12 +79,10 @@ public final class CheckedPlan {
                         VisibleJoins.listJoins(root, state.sharedPlans()), getSampleBudgetNanos(), runner, state);
     }
 
-    /** Adds the correction for the exceeded row limit with limitIndex. */
-    public void applyExceededLimit(int limitIndex) {
+    /** Adds the correction for the exceeded row limit with limitIndex, and returns whether there is one. */
+    public boolean applyExceededLimit(int limitIndex) {
         // A folded function of the session or of the clock can make a repeated plan differ.
-        if (limits != null && limitIndex < limits.getRowLimits().size()) {
-            limits.correctEstimate(limitIndex, orderedJoins);
-        }
+        return limits != null && limitIndex < limits.getRowLimits().size() && limits.correctEstimate(limitIndex);
     }
 
     private double getSampleBudgetNanos() {

@@ -49,6 +49,7 @@ public final class JoinLimits {
 
     private record Subject(@Nullable JoinIdentity join, Part part) {}
 
+    private final List<Join> orderedJoins;
     private final PlanningState state;
     private final Map<Subject, Long> maxRowCounts = new HashMap<>();
     private final IdentityHashMap<PlanNode, Double> scanRowCounts = new IdentityHashMap<>();
@@ -60,8 +61,12 @@ public final class JoinLimits {
     private final List<RowLimit> rowLimits = new ArrayList<>();
     private final List<Subject> subjects = new ArrayList<>();
 
-    /** @param root the optimized plan from which query was fragmented */
-    public JoinLimits(PlanNode root, PlannedQuery query, PlanningState state) {
+    /**
+     * @param root the optimized plan from which query was fragmented
+     * @param orderedJoins the joins of the same plan just after they were ordered
+     */
+    public JoinLimits(PlanNode root, List<Join> orderedJoins, PlannedQuery query, PlanningState state) {
+        this.orderedJoins = orderedJoins;
         this.state = state;
         double planNanos = state.estimateStatementCost(root);
         recordOuterBuilds(root, 0);
@@ -79,27 +84,31 @@ public final class JoinLimits {
      * Raises the estimate of the operator that exceeded the limit with limitIndex, unless other corrections have done so. Its
      * size is unknown, so it is assumed to keep all rows of its largest scan, as a join on foreign keys does at most.
      *
-     * @param orderedJoins the joins of the same plan just after they were ordered
+     * @return whether an estimate has changed
      */
-    public void correctEstimate(int limitIndex, List<Join> orderedJoins) {
-        Subject subject = subjects.get(limitIndex);
+    public boolean correctEstimate(int limitIndex) {
+        PlanNode node = findOrderedNode(subjects.get(limitIndex));
         double maxRowCount = (double) rowLimits.get(limitIndex).maxRowCount();
+        if (node == null || state.estimator().estimateNode(node).rowCount() > maxRowCount) {
+            return false;
+        }
+        state.estimator().correctEstimate(node, Math.max(ASSUMED_EXCESS_FACTOR * maxRowCount, getScanRowCount(node)));
+        return true;
+    }
+
+    /** Returns null if a later rule has added the join of subject. */
+    private @Nullable PlanNode findOrderedNode(Subject subject) {
         for (Join join : orderedJoins) {
             List<PlanNode> inputs = requireNonNull(subject.join).findInputs(join);
             if (!inputs.isEmpty()) {
-                PlanNode node = switch (subject.part) {
+                return switch (subject.part) {
                     case PROBE -> inputs.getFirst();
                     case BUILD -> inputs.getLast();
                     case OUTPUT -> join;
                 };
-                if (state.estimator().estimateNode(node).rowCount() <= maxRowCount) {
-                    state.estimator()
-                            .correctEstimate(
-                                    node, Math.max(ASSUMED_EXCESS_FACTOR * maxRowCount, getScanRowCount(node)));
-                }
-                return;
             }
         }
+        return null;
     }
 
     private void recordOuterBuilds(PlanNode node, double buildNanos) {
@@ -130,6 +139,13 @@ public final class JoinLimits {
 
     private void chooseLimit(Subject subject, PlanNode node, double minRowCount) {
         double estimatedRowCount = state.estimator().estimateNode(node).rowCount();
+        PlanNode orderedProbe = subject.part == Part.PROBE ? findOrderedNode(subject) : null;
+        if (orderedProbe != null) {
+            // If a later rule reduces the probe side by less than estimated, no other join order is better.
+            estimatedRowCount = Math.max(
+                    estimatedRowCount,
+                    state.estimator().estimateNode(orderedProbe).rowCount());
+        }
         double maxRowCount = state.context().isEnabled(OptionalRule.CHECK_BENEFITS)
                 ? Math.max(MIN_ERROR_FACTOR * estimatedRowCount, Math.max(MIN_ROW_COUNT, minRowCount))
                 : estimatedRowCount;

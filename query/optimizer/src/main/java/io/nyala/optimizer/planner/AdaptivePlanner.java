@@ -64,9 +64,10 @@ public final class AdaptivePlanner {
     /** Returns the plan that replaces the latest one, whose row limit with limitIndex was exceeded. */
     public PlannedQuery reviseAfterLimit(int limitIndex, SampleRunner runner) {
         CheckedPlan plan = getLatestPlan();
-        plan.applySamples(MIN_REVISION_BUDGET_NANOS, runner);
-        plan.applyExceededLimit(limitIndex);
-        if (++stoppedAttemptCount == MAX_STOPPED_ATTEMPT_COUNT) {
+        boolean isCorrected = plan.applySamples(MIN_REVISION_BUDGET_NANOS, runner);
+        isCorrected |= plan.applyExceededLimit(limitIndex);
+        // Without a correction, the same plan would exceed the same limit again.
+        if (++stoppedAttemptCount == MAX_STOPPED_ATTEMPT_COUNT || !isCorrected) {
             corrections.forbidBroadcasts();
         }
         return addRevision(spreadFrequentKeys(planAgain(), runner).getQuery());

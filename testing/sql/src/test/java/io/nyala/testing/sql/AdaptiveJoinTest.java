@@ -80,6 +80,19 @@ class AdaptiveJoinTest {
         assertThat(explainQuery(FREQUENT_TAG_QUERY.replace("tag 0", "tag 7"))).doesNotContain("Plan Revisions");
     }
 
+    /** The few build keys include the tag 0, so the semi join of reduce_probe_sides keeps half of the facts. */
+    @Test
+    void keepsAPlanWhoseProbeSideIsReducedLessThanEstimated() throws SQLException {
+        disableRules(
+                "replicate_scans,route_by_bounds,aggregate_eagerly,query_build_keys,sample_joins,spread_frequent_keys");
+
+        assertThat(
+                        explainQuery(
+                                "SELECT sum(id + note_id + length(name)) FROM tags LEFT JOIN facts USING (tag_id) WHERE name = 'tag 0'"))
+                .contains("Semi Join")
+                .doesNotContain("Plan Revisions");
+    }
+
     @Test
     void keepsThePlanOfAStatementThatCannotBeRetried() throws SQLException {
         executeSql("SET max_query_attempts = 1");
