@@ -149,6 +149,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [A query's cost outside its operators](fixed-costs.md)
 - [Scheduling heavy queries at scale 10](heavy-queries.md)
 - [Which reads an overloaded cluster refuses](shedding-by-cost.md)
+- [Shedding the role that overloads the cluster](shedding-by-owner.md)
 - [Failures that last](lasting-failures.md)
 - [A starting worker connects before it gets work](worker-start.md)
 - [Relays for the small streams of a wide exchange](exchange-relays.md)

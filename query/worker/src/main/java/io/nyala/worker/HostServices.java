@@ -3,6 +3,7 @@ package io.nyala.worker;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.FileWriteAccess;
 import io.nyala.worker.exchange.ExchangeService;
+import io.nyala.worker.proto.ResourceRequest;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +24,11 @@ public record HostServices(
     @FunctionalInterface
     public interface DemandListener {
         /**
+         * @param resources identifies the attempt's role and resource group
          * @param nanos the time during which an attempt ran on a processor or waited for one
          * @param totalCpuNanos the processor time that the attempt has used on this worker
          */
-        void recordDemand(long nanos, long totalCpuNanos);
+        void recordDemand(ResourceRequest resources, long nanos, long totalCpuNanos);
     }
 
     String getLocalName() {

@@ -28,6 +28,7 @@ import io.nyala.worker.proto.FragmentProfile;
 import io.nyala.worker.proto.Frame;
 import io.nyala.worker.proto.NodeReport;
 import io.nyala.worker.proto.NodeStatistics;
+import io.nyala.worker.proto.ResourceRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -76,6 +77,9 @@ final class HostedAttempt implements StreamListener {
 
     @GuardedBy("this")
     private boolean isProfiled;
+
+    @GuardedBy("this")
+    private ResourceRequest resources = ResourceRequest.getDefaultInstance();
 
     /** Written under the lock. */
     private volatile boolean isEnded;
@@ -130,6 +134,7 @@ final class HostedAttempt implements StreamListener {
                     .toList();
             synchronized (this) {
                 isProfiled = assignment.isProfiled();
+                resources = assignment.resources();
                 unfinishedOutputCount = fragments.size();
                 setupNanos = host.getNanos() - arrivalNanos;
             }
@@ -338,7 +343,7 @@ final class HostedAttempt implements StreamListener {
     @GuardedBy("this")
     private void meterLoad(ExecutionStatistics statistics) {
         long demandNanos = statistics.cpuNanos() + statistics.queuedNanos();
-        host.demandListener().recordDemand(demandNanos - meteredNanos, statistics.cpuNanos());
+        host.demandListener().recordDemand(resources, demandNanos - meteredNanos, statistics.cpuNanos());
         meteredNanos = demandNanos;
     }
 

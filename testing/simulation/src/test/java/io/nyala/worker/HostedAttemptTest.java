@@ -46,7 +46,7 @@ class HostedAttemptTest {
                     transport,
                     this::startExecution,
                     exchange,
-                    (nanos, _) -> demandNanos.add(nanos),
+                    (_, nanos, _) -> demandNanos.add(nanos),
                     Runnable::run,
                     null),
             ATTEMPT_ID,

@@ -11,7 +11,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * A burst or a cold start only queues on the workers. Shedding begins once the cluster has been congested for some
  * seconds, and ends when it has not been for longer, since shedding itself lowers the loads. A rack that leaves or returns
  * causes a backlog of retries that drains by itself, so no shedding begins soon after that. See journal/scheduling.md.
+ * An owner that causes the overload while others are active is shed at once instead, by the OwnerThrottle.
  */
 public final class CongestionMonitor {
     /** One in this many workers congests the cluster. Queries can avoid fewer, such as a single slow machine. */
@@ -54,6 +57,17 @@ public final class CongestionMonitor {
 
     /** Until a worker has run the attempts of this time at its current rate, much of its code is still being compiled. */
     private static final double WARM_UP_SECONDS = 90;
+
+    /** Neither cold code nor a lost rack explains this load on one in OVERLOADED_SHARE_DIVISOR workers. */
+    private static final double EXTREME_LOAD = 25_000;
+
+    /** The OwnerThrottle holds this quantile of the workers' loads at THROTTLED_LOAD_FACTOR times the congested load. */
+    private static final double THROTTLED_LOAD_QUANTILE = 0.9;
+
+    private static final double THROTTLED_LOAD_FACTOR = 0.5;
+
+    /** If an overload outlasts the backlog of the throttled owners by more views, the others cause it, and are shed too. */
+    private static final int TOLERATED_OVERLOAD_VIEW_COUNT = 20;
 
     /** The multiple of the congested load from which shedding begins. */
     private static final double TRIGGER_FACTOR = 2.5;
@@ -89,7 +103,11 @@ public final class CongestionMonitor {
     private static final double OFFERED_COST_DECAY = 0.98;
 
     private final MonotonicClock clock;
+    private final int processorCount;
     private final Map<String, Long> changeNanosByWorkerName = new HashMap<>();
+
+    /** The nanoseconds since the last view. Query threads add to it without the monitor's lock. */
+    private final Map<ShareOwner, Long> pendingDemands = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
     private Set<String> availableWorkerNames = Set.of();
@@ -102,6 +120,12 @@ public final class CongestionMonitor {
 
     @GuardedBy("this")
     private int busyViewCount;
+
+    @GuardedBy("this")
+    private int overloadViewCount;
+
+    @GuardedBy("this")
+    private final OwnerThrottle throttle = new OwnerThrottle();
 
     @GuardedBy("this")
     private long lastCongestedNanos;
@@ -121,8 +145,14 @@ public final class CongestionMonitor {
     @GuardedBy("this")
     private final Map<Integer, Double> offeredNanosByGroupId = new HashMap<>();
 
-    public CongestionMonitor(MonotonicClock clock) {
+    public CongestionMonitor(MonotonicClock clock, int processorCount) {
         this.clock = clock;
+        this.processorCount = processorCount;
+    }
+
+    /** Adds time during which a query of owner was running on a processor of this worker or waiting for one. */
+    public void recordDemand(ShareOwner owner, long demandNanos) {
+        pendingDemands.merge(owner, demandNanos, Long::sum);
     }
 
     /**
@@ -158,7 +188,9 @@ public final class CongestionMonitor {
         busyViewCount = Math.clamp(busyViewCount + (isBusy ? 1L : -1L), 0, 2 * TOLERATED_BUSY_VIEW_COUNT);
         boolean isOverloaded = isLoadWidespread(workers, minLoad, OVERLOADED_SHARE_DIVISOR);
         boolean isWarmingUp = startCount < WARM_UP_SECONDS * startRate;
-        if (isShedding() ? admittedShare > MAX_ADMITTED_SHARE : (isRecovering || isWarmingUp)) {
+        boolean isExtreme = isLoadWidespread(workers, EXTREME_LOAD, OVERLOADED_SHARE_DIVISOR);
+        updateThrottle(workers, isRecovering && !isExtreme);
+        if (isShedding() ? admittedShare > MAX_ADMITTED_SHARE : ((isRecovering || isWarmingUp) && !isExtreme)) {
             congestedViewCount = 0;
         } else if (isOverloaded || isLoadWidespread(workers, minHotLoad, CONGESTED_SHARE_DIVISOR)) {
             congestedViewCount += isOverloaded ? OVERLOADED_VIEW_WEIGHT : 1;
@@ -173,7 +205,11 @@ public final class CongestionMonitor {
 
     /** Whether checkRead needs to see the reads. */
     public synchronized boolean isCongested() {
-        return congestedViewCount > 0;
+        return congestedViewCount > 0 || throttle.hasThrottledOwner();
+    }
+
+    public synchronized boolean isThrottled(ShareOwner owner) {
+        return throttle.isThrottled(owner);
     }
 
     synchronized boolean isShedding() {
@@ -189,19 +225,23 @@ public final class CongestionMonitor {
      */
     public synchronized void checkRead(
             ShareOwner owner, List<WorkerInfo> workers, double costNanos, RandomGenerator random) {
+        double meanCostNanos = costNanos / availableWorkerNames.size();
+        if (workers.size() > 1
+                && random.nextDouble() >= throttle.getAdmissionProbability(owner, meanCostNanos / EXEMPT_COST_NANOS)) {
+            throw AdmissionController.createOverloadError("the role or its resource group exceeds its share");
+        }
         double earlierNanos = offeredNanosByGroupId.getOrDefault(owner.groupId(), 0.0);
         boolean isLightOwner = backlogViewCount <= TOLERATED_BACKLOG_VIEW_COUNT
                 && offeredNanosByGroupId.values().stream()
                         .anyMatch(nanos -> nanos > DOMINANT_COST_RATIO * earlierNanos);
         offeredNanosByGroupId.put(owner.groupId(), earlierNanos + costNanos / owner.weight());
-        if (isLightOwner || !isShedding()) {
+        if (isLightOwner || isProtected(owner) || !isShedding()) {
             return;
         }
         WorkerInfo busiest = workers.stream()
                 .skip(1)
                 .max(Comparator.comparingInt(WorkerInfo::load))
                 .orElse(null);
-        double meanCostNanos = costNanos / availableWorkerNames.size();
         boolean isNarrow = workers.size() <= NARROW_READ_SHARE * availableWorkerNames.size();
         int doublingCount = (isNarrow ? 1 : 0) + Math.min(0, TOLERATED_BACKLOG_VIEW_COUNT - backlogViewCount);
         if (busiest == null
@@ -221,11 +261,37 @@ public final class CongestionMonitor {
     }
 
     /** Refuses a read that has waited waitNanos for its first permit, if that exceeds PERMIT_TIMEOUT during a lasting congestion. */
-    public synchronized void checkPermitWait(long waitNanos) {
-        if (busyViewCount > TOLERATED_BUSY_VIEW_COUNT && waitNanos > PERMIT_TIMEOUT.toNanos()) {
+    public synchronized void checkPermitWait(ShareOwner owner, long waitNanos) {
+        if (busyViewCount > TOLERATED_BUSY_VIEW_COUNT && waitNanos > PERMIT_TIMEOUT.toNanos() && !isProtected(owner)) {
             throw AdmissionController.createOverloadError(
                     "the query has waited %d s for a memory permit".formatted(PERMIT_TIMEOUT.toSeconds()));
         }
+    }
+
+    /** Whether the throttling of other owners is expected to end the congestion. */
+    @GuardedBy("this")
+    private boolean isProtected(ShareOwner owner) {
+        return throttle.hasThrottledOwner()
+                && !throttle.isThrottled(owner)
+                && overloadViewCount <= TOLERATED_OVERLOAD_VIEW_COUNT;
+    }
+
+    @GuardedBy("this")
+    private void updateThrottle(List<WorkerInfo> workers, boolean isBacklogExpected) {
+        for (ShareOwner owner : List.copyOf(pendingDemands.keySet())) {
+            long demandNanos = Objects.requireNonNull(pendingDemands.remove(owner));
+            throttle.recordLoad(owner, LoadMeter.LOAD_PER_QUERY * (double) demandNanos / 1e9 / processorCount);
+        }
+        boolean isOverloaded = !isBacklogExpected
+                && isLoadWidespread(workers, TRIGGER_FACTOR * getCongestedLoad(), OVERLOADED_SHARE_DIVISOR);
+        throttle.recordView(
+                isOverloaded,
+                LoadMeter.computeLoadQuantile(workers, THROTTLED_LOAD_QUANTILE)
+                        / (THROTTLED_LOAD_FACTOR * getCongestedLoad()));
+        overloadViewCount = Math.clamp(
+                overloadViewCount + (isOverloaded && throttle.isDemandMostlyUnthrottled() ? 1L : -1L),
+                0,
+                2 * TOLERATED_OVERLOAD_VIEW_COUNT);
     }
 
     private static boolean isLoadWidespread(List<WorkerInfo> workers, double minLoad, int shareDivisor) {

@@ -72,13 +72,13 @@ public final class LoadMeter {
 
     /** Returns how many times longer than in an idle cluster the slowest healthy worker of a query is expected to take. */
     public static double estimateTailFactor(MembershipView view) {
-        int[] loads = view.getAvailableWorkers().stream()
-                .mapToInt(WorkerInfo::load)
-                .sorted()
-                .toArray();
-        return loads.length == 0
-                ? 1
-                : Math.clamp(loads[(loads.length - 1) * 9 / 10] / LoadLevels.LOW, 1, MAX_TAIL_FACTOR);
+        return Math.clamp(computeLoadQuantile(view.getAvailableWorkers(), 0.9) / LoadLevels.LOW, 1, MAX_TAIL_FACTOR);
+    }
+
+    /** Returns 0 if workers is empty. */
+    static int computeLoadQuantile(List<WorkerInfo> workers, double quantile) {
+        int[] loads = workers.stream().mapToInt(WorkerInfo::load).sorted().toArray();
+        return loads.length == 0 ? 0 : loads[(int) ((loads.length - 1) * quantile)];
     }
 
     /** Whether most of the available workers are overloaded. */

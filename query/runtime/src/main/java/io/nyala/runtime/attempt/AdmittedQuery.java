@@ -1,5 +1,6 @@
 package io.nyala.runtime.attempt;
 
+import io.nyala.common.share.ShareOwner;
 import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
@@ -25,6 +26,7 @@ import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
@@ -40,6 +42,9 @@ final class AdmittedQuery {
     private static final long PERMIT_POLL_NANOS = 1_000_000_000;
     /** Short queries need no permit, so they can displace an exclusive one until they have been restarted themselves. */
     private static final int MAX_RESTART_COUNT = 5;
+
+    /** A read that has run no longer when its owner becomes throttled is part of the backlog, and is checked again. */
+    private static final long MAX_RECHECK_NANOS = 5_000_000_000L;
 
     /**
      * What the queries of one coordinator share.
@@ -63,6 +68,11 @@ final class AdmittedQuery {
     private final AdmissionWaiter waiter;
     private final Role role;
     private final ResourceGroup group;
+    private final ShareOwner owner;
+    private final long arrivalNanos = System.nanoTime();
+
+    /** Whether the query is a read that was admitted before its owner was throttled. */
+    private boolean needsRecheck;
 
     AdmittedQuery(Services services, QueryEnvironment environment, QueryThread thread, TrackedQuery query, Role role) {
         this.services = services;
@@ -71,6 +81,7 @@ final class AdmittedQuery {
         this.query = query;
         this.role = role;
         group = ResourceGroup.resolveForRole(services.latestSnapshot().get(), role.id());
+        owner = group.createOwner(role.id());
         waiter = new AdmissionWaiter(services, thread, query);
     }
 
@@ -85,7 +96,7 @@ final class AdmittedQuery {
                         group.isNone() || isCatalogQuery(request, cost) ? ResourceGroup.NONE : group);
                 AdmissionController.Slot slot = services.admission()
                         .requestSlot(
-                                group.createOwner(role.id()),
+                                owner,
                                 RoleLimit.CONCURRENT_QUERIES.getValue(role),
                                 admission == Admission.NONE,
                                 request.isWrite())) {
@@ -116,32 +127,44 @@ final class AdmittedQuery {
                 QuerySupervisor supervisor = new QuerySupervisor(services.runtime(), environment, request)) {
             Schedule schedule = supervisor.createSchedule();
             if (permits != null) {
+                Schedule permitSchedule = schedule;
                 waiter.awaitGrant(
                         permits.acquirePermits(estimateNodeBytes(request, schedule)),
                         () -> "other large queries hold the memory permits of its workers",
                         PERMIT_POLL_NANOS,
                         waitNanos -> {
+                            recheckRead(permitSchedule);
                             // In a standing queue each first permit is granted just before the timeout.
                             if (!request.isWrite() && !permits.holdsPermit()) {
-                                services.congestion().checkPermitWait(waitNanos);
+                                services.congestion().checkPermitWait(owner, waitNanos);
                             }
                         });
                 schedule = isCurrent(schedule) ? schedule : supervisor.createSchedule();
-            } else if (services.congestion().isCongested() && !request.isWrite()) {
-                services.congestion()
-                        .checkRead(
-                                group.createOwner(role.id()),
-                                schedule.participants().stream()
-                                        .map(Participant::getWorker)
-                                        .toList(),
-                                schedule.estimateCostNanos(),
-                                environment.random());
+            } else if (!request.isWrite()) {
+                needsRecheck = !services.congestion().isThrottled(owner);
+                if (services.congestion().isCongested()) {
+                    checkRead(schedule);
+                }
             }
             if (isExpectedToSpill(request, schedule)) {
                 supervisor.disableHedging();
             }
             supervisor.startQuery(schedule);
-            return awaitResult(supervisor, request.query().plan());
+            return awaitResult(supervisor, request.query().plan(), schedule);
+        }
+    }
+
+    private void checkRead(Schedule schedule) {
+        List<WorkerInfo> workers =
+                schedule.participants().stream().map(Participant::getWorker).toList();
+        services.congestion().checkRead(owner, workers, schedule.estimateCostNanos(), environment.random());
+    }
+
+    private void recheckRead(Schedule schedule) {
+        needsRecheck = needsRecheck && System.nanoTime() - arrivalNanos <= MAX_RECHECK_NANOS;
+        if (needsRecheck && services.congestion().isThrottled(owner)) {
+            needsRecheck = false;
+            checkRead(schedule);
         }
     }
 
@@ -155,7 +178,7 @@ final class AdmittedQuery {
                                 PlanTraversal.containsNode(fragment.root(), PlanNode.VirtualScan.class::isInstance));
     }
 
-    private QueryResult awaitResult(QuerySupervisor supervisor, DistributedPlan plan) {
+    private QueryResult awaitResult(QuerySupervisor supervisor, DistributedPlan plan, Schedule schedule) {
         while (true) {
             QueryResult result;
             try {
@@ -173,6 +196,7 @@ final class AdmittedQuery {
                 query.recordProgress(plan, sample);
                 new ScanLimit(group).checkProgress(query.getInfo());
             });
+            recheckRead(schedule);
             thread.awaitEvents(supervisor.getTickNanos());
         }
     }

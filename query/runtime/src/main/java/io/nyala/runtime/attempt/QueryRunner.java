@@ -64,7 +64,7 @@ public final class QueryRunner {
     private final CorrectionCache correctionCache = new CorrectionCache();
     private final PermitServer permits;
     private final AdmittedQuery.Services admissionServices;
-    private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM);
+    private final CongestionMonitor congestion = new CongestionMonitor(MonotonicClock.SYSTEM, processorCount);
 
     /** Confined to the control loop. */
     private long lastViewNanos = System.nanoTime() - MIN_VIEW_INTERVAL_NANOS;
@@ -90,7 +90,7 @@ public final class QueryRunner {
                         () -> engine.startQuery(
                                 attachCache(fragments, assignment), assignment.context(), getShare(assignment))),
                 new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
-                loadMeter::recordDemand,
+                this::recordDemand,
                 Thread::startVirtualThread,
                 fileStore));
         this.runtime = new AttemptRuntime(transport, membership, host, processorCount);
@@ -212,6 +212,13 @@ public final class QueryRunner {
     /** As LoadMeter.setDiskBacklog. */
     public void setDiskBacklog(DoubleSupplier queriesPerDisk) {
         loadMeter.setDiskBacklog(queriesPerDisk);
+    }
+
+    private void recordDemand(ResourceRequest resources, long demandNanos, long totalCpuNanos) {
+        loadMeter.recordDemand(demandNanos, totalCpuNanos);
+        if (isWarm()) {
+            congestion.recordDemand(GroupRequests.getOwner(resources), demandNanos);
+        }
     }
 
     /** Takes in the peers' loads, whose changes call no listener, and returns this worker's. Runs with each load report. */

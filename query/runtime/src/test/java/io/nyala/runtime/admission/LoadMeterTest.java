@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class LoadMeterTest {
     private static final long SECOND_NANOS = 1_000_000_000;
-    private static final int WORKER_COUNT = 100;
+    static final int WORKER_COUNT = 100;
 
     private final AtomicLong nowNanos = new AtomicLong();
     private int startsPerSecond;
@@ -124,15 +124,15 @@ class LoadMeterTest {
         MembershipView congested = createView(WORKER_COUNT / 10, 700);
         CongestionMonitor monitor = createMonitor(createView(WORKER_COUNT, measureLoad(20, 5 * SECOND_NANOS)), 60);
         recordViews(monitor, congested, 10);
-        monitor.checkPermitWait(100 * timeoutNanos);
+        monitor.checkPermitWait(ShareOwner.ofRole(1), 100 * timeoutNanos);
 
         recordViews(monitor, congested, 60);
-        monitor.checkPermitWait(timeoutNanos);
-        assertThatThrownBy(() -> monitor.checkPermitWait(timeoutNanos + 1))
+        monitor.checkPermitWait(ShareOwner.ofRole(1), timeoutNanos);
+        assertThatThrownBy(() -> monitor.checkPermitWait(ShareOwner.ofRole(1), timeoutNanos + 1))
                 .hasMessage("the cluster is overloaded: the query has waited 15 s for a memory permit");
 
         recordViews(monitor, createView(0, 0), 10);
-        monitor.checkPermitWait(100 * timeoutNanos);
+        monitor.checkPermitWait(ShareOwner.ofRole(1), 100 * timeoutNanos);
     }
 
     @Test
@@ -155,6 +155,14 @@ class LoadMeterTest {
         assertThat(monitor.isShedding()).isFalse();
         recordViews(monitor, createView(WORKER_COUNT, 20_000), 10);
         assertThat(monitor.isShedding()).isTrue();
+    }
+
+    @Test
+    void anExtremeLoadStartsSheddingDuringTheWarmUp() {
+        startsPerSecond = 100;
+
+        assertThat(createMonitor(createView(WORKER_COUNT, 30_000), 6).isShedding())
+                .isTrue();
     }
 
     @Test
@@ -240,7 +248,7 @@ class LoadMeterTest {
     }
 
     private CongestionMonitor createMonitor(MembershipView view, int seconds) {
-        CongestionMonitor monitor = new CongestionMonitor(nowNanos::get);
+        CongestionMonitor monitor = new CongestionMonitor(nowNanos::get, 1);
         recordViews(monitor, view, seconds);
         return monitor;
     }
@@ -264,7 +272,7 @@ class LoadMeterTest {
         return load;
     }
 
-    private static MembershipView createView(int loadedWorkerCount, int load) {
+    static MembershipView createView(int loadedWorkerCount, int load) {
         return new MembershipView(IntStream.range(0, WORKER_COUNT)
                 .mapToObj(index -> new WorkerInfo(
                         "worker-" + index,

@@ -80,7 +80,7 @@ final class QueryCluster {
                 process,
                 (fragments, _) -> new ModelExecution(process, file -> startScan(name, file.fileId()), fragments),
                 new ExchangeService(process),
-                (_, _) -> {},
+                (_, _, _) -> {},
                 process,
                 null));
         workers.put(name, new Worker(process, host, new AttemptRuntime(process, client, host, 1)));

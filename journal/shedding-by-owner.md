@@ -1,0 +1,22 @@
+# Shedding the role that overloads the cluster
+
+**Problem.** On 250 workers at scale 10 (`013cbca7`), a role with 70 queries/s had a p99 of 541 ms alone. Beside a role that offered 700 queries/s from 10,000 sessions,
+2,585 of its 4,801 queries failed, and workers held up to 983 queries. The code shows four causes.
+
+1. A step in the rate counts as a warm-up, in which no shedding begins. After a step to eleven times the rate, that can last over a minute.
+2. Reads below 8 ms per worker were exempt, and those of the greedy role alone exceed the capacity.
+3. A lasting backlog ended the exemption of the light role.
+4. A coordinator judged roles by the cost that they had offered to it. The light role sends it 0.3 queries a second, so one heavy query reverses that order.
+
+| Option | Verdict |
+|---|---|
+| Keep the light role's exemption in a backlog | Its queries would time out instead. Not built |
+| A bound on the greedy role's running queries per coordinator | The least bound, one, is 250 queries in the cluster, and about 20 use the idle capacity. Not built |
+| A probability that is a function of the load | Admitting a twentieth needs a high standing load, or a gain that oscillates. Not built |
+| Demand per role in the heartbeat | Unnecessary: wide queries reach every worker, so its own queue is a sample of the cluster's |
+| **A level per role, with integral feedback** | Built as `OwnerThrottle` |
+
+A role is identified once, by its demand on the coordinator's own worker while a third of the workers are overloaded. Afterwards its admitted demand resembles that of the others,
+so its peak is retained for the comparison. Detection takes about 2 s, in which ten times the capacity queues 20 s of work. So reads of the last 5 s are checked again, and most are cancelled.
+
+With one role nothing changes, except that 250 queries per processor on a third of the workers now end the tolerance for a warm-up or a lost rack.
