@@ -6,6 +6,7 @@ import io.nyala.benchmark.client.ModificationCommand;
 import io.nyala.benchmark.client.OverloadCommand;
 import io.nyala.benchmark.disk.ColdScanCommand;
 import io.nyala.benchmark.disk.DeviceScanCommand;
+import io.nyala.benchmark.disk.ExternalScanCommand;
 import io.nyala.benchmark.disk.ImportCommand;
 import io.nyala.benchmark.disk.RefillCommand;
 import io.nyala.benchmark.freight.FreightCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClientPathsCommand.class,
             ColdScanCommand.class,
+            ExternalScanCommand.class,
             FairnessCommand.class,
             DeviceScanCommand.class,
             FreightCommand.class,
