@@ -55,6 +55,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Several disks per worker](several-disks.md)
 - [Cold reads](cold-reads.md)
 - [Scan files](scan-files.md)
+- [Dividing a file among its replicas](file-parts.md)
 - [A backup that restores](backup.md)
 - [File bounds in the manifests](file-bounds.md)
 - [SORT BY](sorted-tables.md)

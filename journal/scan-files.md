@@ -21,6 +21,4 @@ None of these was timed. The switches are in `ScanFileCodec`, `FileListCodec`, `
 
 `TopThreshold` treats a file's bounds as exact only if both counts are equal.
 
-**Left to the first new variant.** `FileTally` and `FileAffinity` identify a file by its id alone, so row ranges must add their first row.
-`RowGroupScanner.choosePartRowCount` depends on the worker's own files, so parts must be clipped at a range's ends.
-Compaction reads through `MergedRows`, which takes `DataFile`s.
+Row ranges became [`FilePart`](file-parts.md). Compaction reads through `MergedRows`, which takes `DataFile`s.

@@ -1,9 +1,12 @@
 package io.nyala.optimizer;
 
 import io.nyala.function.expression.Expression;
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.PlanNode.TableScan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +16,12 @@ import org.jspecify.annotations.Nullable;
  * the partition key that every one of these files satisfies.
  *
  * @param narrowing null unless DeferredConditions or join keys have selected the files
+ * @param partRowCount the most rows of a file that one worker must scan, or WHOLE_FILES
  */
 public record ScanFiles(
-        TableMetadata table, List<ScanFile> files, @Nullable Narrowing narrowing) {
+        TableMetadata table, List<ScanFile> files, @Nullable Narrowing narrowing, long partRowCount) {
+    public static final long WHOLE_FILES = Long.MAX_VALUE;
+
     /**
      * Below a security barrier the selected files can reveal hidden rows, so the outcome of a statement may depend only on this.
      *
@@ -25,7 +31,30 @@ public record ScanFiles(
     public record Narrowing(TableScan plannedScan, List<Expression> keyConditions) {}
 
     public ScanFiles(TableMetadata table, List<ScanFile> files) {
-        this(table, files, null);
+        this(table, files, null, WHOLE_FILES);
+    }
+
+    public ScanFiles withWholeFiles() {
+        return new ScanFiles(table, files, narrowing, WHOLE_FILES);
+    }
+
+    /** Returns files, with FileParts in place of each replicated file of more than partRowCount rows. */
+    public List<ScanFile> divideFiles() {
+        if (partRowCount == WHOLE_FILES) {
+            return files;
+        }
+        List<ScanFile> parts = new ArrayList<>();
+        for (ScanFile file : files) {
+            long rowCount = file.getPhysicalRowCount();
+            if (file instanceof DataFile data && !data.isExternal() && rowCount > partRowCount) {
+                for (long firstRow = 0; firstRow < rowCount; firstRow += partRowCount) {
+                    parts.add(new FilePart(data, firstRow, Math.min(rowCount, firstRow + partRowCount)));
+                }
+            } else {
+                parts.add(file);
+            }
+        }
+        return parts;
     }
 
     /** @param plannedScan is ignored if the files have been narrowed before */
@@ -38,6 +67,7 @@ public record ScanFiles(
                         : new Narrowing(
                                 narrowing.plannedScan,
                                 Stream.concat(narrowing.keyConditions.stream(), keyConditions.stream())
-                                        .toList()));
+                                        .toList()),
+                keyConditions.isEmpty() ? partRowCount : WHOLE_FILES);
     }
 }

@@ -58,11 +58,15 @@ final class PlannerFixture {
     }
 
     static String explainQueryAtLevel(int featureLevel, String sql) {
+        return formatPlan(planQueryAtLevel(featureLevel, sql));
+    }
+
+    static PlannedQuery planQueryAtLevel(int featureLevel, String sql) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery analyzed = analyzeQuery(sql, allocator);
         MetadataSnapshot snapshot = createSnapshot(featureLevel);
         PlanningContext context = new PlanningContext(snapshot, CONTEXT, allocator, 4, 2L << 30, Set.of());
-        return formatPlan(QueryPlanner.planQuery(analyzed.root(), analyzed.getResultColumns(), context));
+        return QueryPlanner.planQuery(analyzed.root(), analyzed.getResultColumns(), context);
     }
 
     static String formatPlan(PlannedQuery query) {

@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.vector.codec.ValueCodec;
@@ -35,7 +36,9 @@ public final class FileListCodec {
         return encodeList(files, (output, file) -> {
             switch (file) {
                 case DataFile dataFile -> writeDataFile(output, dataFile);
-                case JoinedFile _ -> throw new IllegalArgumentException("a JoinedFile needs Feature.TAGGED_SCAN_FILES");
+                case FilePart _, JoinedFile _ ->
+                    throw new IllegalArgumentException(
+                            file.getClass().getSimpleName() + " needs Feature.TAGGED_SCAN_FILES");
             }
         });
     }

@@ -257,7 +257,7 @@ final class HostedAttempt implements StreamListener {
         for (TableScan scan : PlanTraversal.findNodes(work.fragment().root(), TableScan.class)) {
             if (!scan.isReplicated()) {
                 for (ScanSplit split : assignment.splitsByScanId().getOrDefault(scan.scanId(), List.of())) {
-                    files = files.add(FileTally.of(scan.scanId(), split.file().fileId()));
+                    files = files.add(FileTally.of(scan.scanId(), split.file()));
                 }
             }
         }

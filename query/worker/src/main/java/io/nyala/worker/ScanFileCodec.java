@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import java.io.IOException;
@@ -20,6 +21,9 @@ public final class ScanFileCodec {
 
     /** Precedes the partners of a JoinedFile, which its DataFile follows. */
     private static final int JOINED_FILE_TAG = 24;
+
+    /** Precedes the row range of a FilePart, which its DataFile follows. */
+    private static final int FILE_PART_TAG = 32;
 
     private ScanFileCodec() {}
 
@@ -39,6 +43,11 @@ public final class ScanFileCodec {
                 output.writeFixed64NoTag(partner.fileId());
                 output.writeFixed64NoTag(partner.fingerprint());
             }
+        }
+        if (file instanceof FilePart part) {
+            output.writeUInt32NoTag(FILE_PART_TAG);
+            output.writeUInt64NoTag(part.firstRow());
+            output.writeUInt64NoTag(part.endRow());
         }
         DeletionVector vector = file.deletionVector();
         if (vector != null) {
@@ -80,6 +89,11 @@ public final class ScanFileCodec {
                     partners.add(new JoinedFile.Partner(input.readFixed64(), input.readFixed64()));
                 }
                 yield new JoinedFile(readFile(input).getDataFile(), partners);
+            }
+            case FILE_PART_TAG -> {
+                long firstRow = input.readUInt64();
+                long endRow = input.readUInt64();
+                yield new FilePart(readFile(input).getDataFile(), firstRow, endRow);
             }
             default -> throw new IOException("unknown scan file tag " + tag);
         };

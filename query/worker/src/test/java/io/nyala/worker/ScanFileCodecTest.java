@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.ScanFile;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,13 @@ class ScanFileCodecTest {
     void roundTripsFilesInBothEncodings() {
         assertThat(ScanFileCodec.decodeFiles(ScanFileCodec.encodeFiles(FILES))).isEqualTo(FILES);
         assertThat(FileListCodec.decodeFiles(FileListCodec.encodeFiles(FILES))).isEqualTo(FILES);
+    }
+
+    @Test
+    void roundTripsFilePart() {
+        List<ScanFile> parts = List.of(new FilePart(FILES.getFirst().getDataFile(), 1L << 32, 1L << 33));
+
+        assertThat(ScanFileCodec.decodeFiles(ScanFileCodec.encodeFiles(parts))).isEqualTo(parts);
     }
 
     @Test

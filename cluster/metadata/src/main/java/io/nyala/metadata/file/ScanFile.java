@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Code that depends on where or how they are stored switches over the variants without a default, so the compiler lists
  * what a new variant must define: its encoding, cache key, holders and input.
  */
-public sealed interface ScanFile permits DataFile, JoinedFile {
+public sealed interface ScanFile permits DataFile, FilePart, JoinedFile {
     /** Identifies the rows within a snapshot. */
     long fileId();
 
@@ -30,6 +30,11 @@ public sealed interface ScanFile permits DataFile, JoinedFile {
     /** Nullable boxed values, in partition key order. */
     List<Object> partitionValues();
 
+    /** The index of the first row in the Parquet file. */
+    default long firstRow() {
+        return 0;
+    }
+
     /** Returns the number of stored rows, deleted ones included. Row indexes and the cost of a scan refer to these. */
     long getPhysicalRowCount();
 
@@ -40,6 +45,7 @@ public sealed interface ScanFile permits DataFile, JoinedFile {
     default DataFile getDataFile() {
         return switch (this) {
             case DataFile data -> data;
+            case FilePart part -> part.file();
             case JoinedFile joined -> joined.file();
         };
     }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 public final class PendingFile {
     private static final Logger LOG = LoggerFactory.getLogger(PendingFile.class);
 
-    /** A scan assigns whole files to workers, so even a table of a few million rows needs several. */
+    /** A large cluster assigns whole files to workers, so even a table of a few million rows needs several. */
     private static final long TARGET_ROW_COUNT = 8L * BatchFileWriter.ROW_GROUP_ROW_COUNT;
 
     private static final long TARGET_SIZE_BYTES = 128L << 20;

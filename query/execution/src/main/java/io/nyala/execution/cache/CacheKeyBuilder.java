@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.PlanNode;
@@ -35,6 +36,10 @@ public final class CacheKeyBuilder {
      * recovered from an old state may issue an id again.
      */
     public CacheKeyBuilder addFile(PlanNode.TableScan scan, ScanFile file, ColumnMapping mapping) {
+        if (file instanceof FilePart) {
+            throw new IllegalArgumentException(
+                    "a cache key needs a whole file, not a FilePart of file " + file.fileId());
+        }
         DataFile data = file.getDataFile();
         values.add(List.of(
                 data.fileId(), data.sizeBytes(), data.rowCount(), (long) data.checksum(), data.partitionValues()));

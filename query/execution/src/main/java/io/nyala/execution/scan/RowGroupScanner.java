@@ -123,7 +123,10 @@ final class RowGroupScanner {
         }
     }
 
-    /** Returns the rows per part of a row group of the open file. Without offset indexes, it is a single part. */
+    /**
+     * Returns the rows per part of a row group of the open file. Without offset indexes, it is a single part. For a
+     * rowCountPerThread of 0, the result must be the same on every worker.
+     */
     int choosePartRowCount(RowGroup rowGroup, long rowCountPerThread) {
         int rowCount = rowGroup.rowCount();
         if (rowCount <= MIN_PART_ROW_COUNT) {

@@ -5,6 +5,7 @@ import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.write.BatchFileWriter;
@@ -94,14 +95,29 @@ final class ScanQueue implements SourceFactory {
         splits = program.selectSplits(allSplits, context.getEvaluationContext());
         readsFiles = program.scanColumns.stream().anyMatch(SystemColumns::isStored);
         long rowCount = 0;
+        long partCount = 0;
         for (ScanSplit split : splits) {
+            partCount += split.file() instanceof FilePart ? 1 : 0;
             rowCount += split.file().getPhysicalRowCount();
         }
         totalRowCount = rowCount;
-        context.addToCounter("files", splits.size());
-        if (splits.size() < allSplits.size()) {
-            context.addToCounter("files pruned", allSplits.size() - splits.size());
+        context.addToCounter("files", countFiles(splits));
+
+        if (partCount > 0) {
+            context.addToCounter("file parts", partCount);
         }
+        if (splits.size() < allSplits.size()) {
+            context.addToCounter("files pruned", countFiles(allSplits) - countFiles(splits));
+        }
+    }
+
+    /** A divided file counts on the worker that has its first part. */
+    private static long countFiles(List<ScanSplit> splits) {
+        long fileCount = 0;
+        for (ScanSplit split : splits) {
+            fileCount += split.file().firstRow() == 0 ? 1 : 0;
+        }
+        return fileCount;
     }
 
     @Override
@@ -295,11 +311,11 @@ final class ScanQueue implements SourceFactory {
     @GuardedBy("this")
     private ScanPiece createPiece() {
         SplitCursor cursor = chooseCursor();
-        long rowCount = cursor.split.file().getPhysicalRowCount();
+        long endRow = cursor.split.file().firstRow() + cursor.split.file().getPhysicalRowCount();
         long firstRow = cursor.nextRow;
-        cursor.nextRow = Math.min(rowCount, firstRow + PIECE_ROW_COUNT);
+        cursor.nextRow = Math.min(endRow, firstRow + PIECE_ROW_COUNT);
         cursor.unfinishedPieceCount++;
-        if (cursor.nextRow == rowCount) {
+        if (cursor.nextRow == endRow) {
             cursors.remove(cursor);
         }
         while (readsFiles && prefetchIndex < Math.min(splits.size(), splitIndex - 1 + PREFETCH_FILE_COUNT)) {

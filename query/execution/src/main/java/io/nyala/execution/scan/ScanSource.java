@@ -9,6 +9,7 @@ import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.scan.RowGroupScanner.ReadPlan;
 import io.nyala.execution.task.TaskGroup;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.RowGroup;
 import io.nyala.storage.FileReadAccess;
@@ -170,8 +171,10 @@ final class ScanSource implements Source {
         file = Futures.awaitResult(pendingFile);
         getScanner().openFile(current.cursor, file);
         if (current.parts == null) {
+            // The workers that share a file must divide its row groups alike, so all choose the smallest parts.
+            long rowCountPerThread = current.cursor.split.file() instanceof FilePart ? 0 : queue.getRowCountPerThread();
             current.parts = current.listParts(
-                    file.footer(), rowGroup -> getScanner().choosePartRowCount(rowGroup, queue.getRowCountPerThread()));
+                    file.footer(), rowGroup -> getScanner().choosePartRowCount(rowGroup, rowCountPerThread));
         }
         return current.parts;
     }

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.manifest.ExternalSource;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * One whole file of a scan. The scan divides a large file among its instances.
+ * A file of a scan, or a part of one. The scan divides a large split among its instances.
  *
  * @param mapping splits with equal mappings should share one instance
  * @param remoteWorkerNames the workers to fetch the file from, or empty if this worker holds a replica
@@ -55,10 +56,10 @@ public record ScanSplit(
     CompletableFuture<OpenFile> openFile(FileReadAccess store, ReadAccount account) {
         return switch (file) {
             case JoinedFile _ -> throw new IllegalStateException("a scan cannot open the JoinedFile " + file.fileId());
-            case DataFile data ->
+            case DataFile _, FilePart _ ->
                 remoteWorkerNames.isEmpty()
-                        ? store.openNonblocking(data, account)
-                        : store.openRemoteFile(data, remoteWorkerNames);
+                        ? store.openNonblocking(file.getDataFile(), account)
+                        : store.openRemoteFile(file.getDataFile(), remoteWorkerNames);
         };
     }
 

@@ -28,5 +28,6 @@ final class SplitCursor {
     SplitCursor(ScanSplit split, @Nullable CompletableFuture<RoaringBitmap> deletedRows) {
         this.deletedRows = deletedRows;
         this.split = split;
+        this.nextRow = split.file().firstRow();
     }
 }

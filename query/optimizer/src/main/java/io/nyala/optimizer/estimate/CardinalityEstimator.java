@@ -119,7 +119,7 @@ public final class CardinalityEstimator {
 
     private int estimateNodeCount(PlanNode node, double rowCount, double rowBytes) {
         return switch (node) {
-            case TableScan scan -> costModel.estimateScanNodeCount(estimateFileCount(scan, rowCount));
+            case TableScan scan -> costModel.estimateScanNodeCount(estimateReaderCount(scan, rowCount));
             case SharedScan scan ->
                 estimateNode(sharedPlans.getPlan(scan.sharedId())).nodeCount();
             case Aggregate aggregate -> {
@@ -138,12 +138,13 @@ public final class CardinalityEstimator {
         };
     }
 
-    /** Deferred conditions are assumed to select whole files. */
-    private int estimateFileCount(TableScan scan, double rowCount) {
+    /** Returns how many workers could share scan. Deferred conditions are assumed to select whole files. */
+    private long estimateReaderCount(TableScan scan, double rowCount) {
         PrunedScan files = pruner.pruneScan(scan);
         return DeferredConditions.unwrapScan(scan) == scan
-                ? files.getFileCount()
-                : (int) Math.ceil(files.getFileCount() * rowCount / Math.max(1.0, (double) files.getRowCount()));
+                ? FileDivision.estimateReaderCount(
+                        files, FileDivision.choosePartRowCount(scan, files, rowCount, context))
+                : (long) Math.ceil(files.getFileCount() * rowCount / Math.max(1.0, (double) files.getRowCount()));
     }
 
     /** Returns the row count of node, and adds its outputs to columns. */

@@ -13,6 +13,7 @@ import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
+import io.nyala.optimizer.estimate.FileDivision;
 import io.nyala.optimizer.partition.FilePairs;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
@@ -35,6 +36,7 @@ import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
 import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.plan.routing.BoundsRouting.FileRanges;
@@ -71,6 +73,12 @@ final class FragmentBuilder {
 
     PlannedQuery finishPlan(Branch root) {
         fragments.addFirst(createFragment(0, root, Fragment.Output.RESULT, List.of()));
+        if (fragments.stream()
+                .anyMatch(fragment ->
+                        PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance))) {
+            // Each node writes files of its own, which would be smaller and have overlapping bounds.
+            scans.replaceAll(ScanFiles::withWholeFiles);
+        }
         return new PlannedQuery(new DistributedPlan(List.copyOf(fragments)), List.copyOf(scans), rowCounts);
     }
 
@@ -105,12 +113,17 @@ final class FragmentBuilder {
                 scan.outputs(),
                 isReplicated,
                 scan.rollup());
+        long partRowCount = scan == plannedScan && !isReplicated && minRowCount == Long.MAX_VALUE
+                ? FileDivision.choosePartRowCount(
+                        node, pruned, estimator.estimateNode(scan).rowCount(), context)
+                : ScanFiles.WHOLE_FILES;
         scans.add(new ScanFiles(
                 pruned.getTable(),
                 files,
-                scan == plannedScan ? null : new ScanFiles.Narrowing(plannedScan, List.of())));
+                scan == plannedScan ? null : new ScanFiles.Narrowing(plannedScan, List.of()),
+                partRowCount));
         logicalScans.add(scan);
-        int nodeCount = scan == plannedScan
+        int nodeCount = scan == plannedScan && partRowCount == ScanFiles.WHOLE_FILES
                 ? costModel.estimateScanNodeCount(files.size())
                 : estimator.estimateNode(plannedScan).nodeCount();
         return new Branch(
@@ -176,6 +189,7 @@ final class FragmentBuilder {
 
     /** Returns a node that receives the rows of input whose keys may occur in the local files of route's receiver. */
     PlanNode routeRows(Distribution input, Estimate estimate, JoinRoute route, boolean keepsUnmatchedRows) {
+        requireWholeFiles(route.receiver());
         KeyOrigin sender = route.sender();
         BoundsRouting routing = new BoundsRouting(
                 getFileRanges(route.receiver()),
@@ -187,6 +201,11 @@ final class FragmentBuilder {
             fragments.add(fragments.removeLast().withRouting(routing));
             return source;
         });
+    }
+
+    /** Records that the plan relies on one node scanning all rows of each file of origin. */
+    void requireWholeFiles(KeyOrigin origin) {
+        scans.set(origin.scan().scanId(), scans.get(origin.scan().scanId()).withWholeFiles());
     }
 
     /** @param origin in a fragment of this plan */

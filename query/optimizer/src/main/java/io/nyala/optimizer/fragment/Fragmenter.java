@@ -304,6 +304,7 @@ public final class Fragmenter {
                         && ranges.getNullableFileCount() <= 1
                         && context.acceptsRewrite(
                                 Math.max(ranges.getMaxRowFraction(), 1.0 / input.getNodeCount()) <= maxNodeFraction)) {
+                    builder.requireWholeFiles(origin);
                     return true;
                 }
             }

@@ -86,6 +86,10 @@ public final class PrunedScan {
         return fileCount;
     }
 
+    public boolean isExternal() {
+        return !selections.isEmpty() && selections.getFirst().manifest().isExternal();
+    }
+
     List<FileSelection> getSelections() {
         return selections;
     }

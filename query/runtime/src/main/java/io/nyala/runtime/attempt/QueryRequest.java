@@ -4,13 +4,16 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.PlannedQuery;
+import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.cache.CachedAggregates;
 import io.nyala.worker.RowLimitCodec;
 import io.nyala.worker.proto.ResourceRequest;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -77,6 +80,12 @@ public record QueryRequest(
                 writeOpener,
                 resources,
                 aggregates);
+    }
+
+    /** Returns the units that the scheduler assigns for scanId. Aggregate states are cached only for whole files. */
+    List<ScanFile> listScheduledFiles(int scanId) {
+        ScanFiles scan = query.scans().get(scanId);
+        return cachedAggregates.keys().containsKey(scanId) ? scan.files() : scan.divideFiles();
     }
 
     /** Whether second attempts and backup scans may run beside the first attempt. */

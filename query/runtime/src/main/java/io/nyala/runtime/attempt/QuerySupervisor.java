@@ -92,7 +92,7 @@ public final class QuerySupervisor implements AutoCloseable {
     public Schedule createSchedule() {
         return FragmentScheduler.createSchedule(
                 request.query().plan(),
-                scanId -> request.query().scans().get(scanId).files(),
+                request::listScheduledFiles,
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
     }
 

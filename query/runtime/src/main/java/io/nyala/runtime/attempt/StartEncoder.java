@@ -80,10 +80,7 @@ final class StartEncoder {
             FileTally tally = FileTally.EMPTY;
             for (TableScan scan : scans) {
                 if (!scan.isReplicated()) {
-                    tally = addFiles(
-                            tally,
-                            scan,
-                            request.query().scans().get(scan.scanId()).files());
+                    tally = addFiles(tally, scan, request.listScheduledFiles(scan.scanId()));
                 }
             }
             fileTallies.add(tally);
@@ -186,7 +183,7 @@ final class StartEncoder {
     private static FileTally addFiles(FileTally tally, TableScan scan, List<ScanFile> files) {
         FileTally sum = tally;
         for (ScanFile file : files) {
-            sum = sum.add(FileTally.of(scan.scanId(), file.fileId()));
+            sum = sum.add(FileTally.of(scan.scanId(), file));
         }
         return sum;
     }

@@ -1,5 +1,6 @@
 package io.nyala.worker.exchange;
 
+import io.nyala.metadata.file.ScanFile;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -11,6 +12,11 @@ public record FileTally(int fileCount, long digest) {
 
     public static FileTally of(int scanId, long fileId) {
         return new FileTally(1, HashCommon.murmurHash3(HashCommon.murmurHash3(fileId) + scanId + 1));
+    }
+
+    /** Each part of a divided file has a digest of its own. */
+    public static FileTally of(int scanId, ScanFile file) {
+        return of(scanId, file.fileId() + HashCommon.mix(file.firstRow()));
     }
 
     public FileTally add(FileTally other) {

@@ -1,0 +1,56 @@
+package io.nyala.optimizer;
+
+import static io.nyala.optimizer.PlannerFixture.planQuery;
+import static io.nyala.optimizer.PlannerFixture.planQueryAtLevel;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FilePart;
+import io.nyala.metadata.file.ScanFile;
+import io.nyala.metadata.format.Feature;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The table customers is one file of a million rows. */
+class FileDivisionTest {
+    private static final String FULL_SCAN = "SELECT sum(segment) FROM customers";
+
+    @Test
+    void partsCoverEachRowOnce() {
+        List<ScanFile> parts = listScheduledFiles(planQuery(FULL_SCAN));
+
+        assertThat(parts).hasSize(8).hasOnlyElementsOfType(FilePart.class);
+        long nextRow = 0;
+        for (ScanFile part : parts) {
+            assertThat(part.firstRow()).isEqualTo(nextRow);
+            nextRow += part.getPhysicalRowCount();
+        }
+        assertThat(nextRow).isEqualTo(1_000_000);
+    }
+
+    @Test
+    void keepsFilesWholeForWorkersOfAnOlderFeatureLevel() {
+        assertWholeFile(planQueryAtLevel(Feature.TAGGED_SCAN_FILES.getLevel() - 1, FULL_SCAN));
+    }
+
+    @Test
+    void keepsFilesWholeOnOneWorkerAndInALargeCluster() {
+        assertWholeFile(planQuery(FULL_SCAN, 1, Set.of()));
+        assertWholeFile(planQuery(FULL_SCAN, 16, Set.of()));
+    }
+
+    @Test
+    void keepsFilesWholeForALookupOrALimit() {
+        assertWholeFile(planQuery("SELECT segment FROM customers WHERE id = 7"));
+        assertWholeFile(planQuery("SELECT segment FROM customers LIMIT 200000"));
+    }
+
+    private static void assertWholeFile(PlannedQuery query) {
+        assertThat(listScheduledFiles(query)).singleElement().isInstanceOf(DataFile.class);
+    }
+
+    private static List<ScanFile> listScheduledFiles(PlannedQuery query) {
+        return query.scans().getFirst().divideFiles();
+    }
+}
