@@ -297,7 +297,9 @@ public final class LogVerifier {
     }
 
     private CompletableFuture<?> adoptState(MetadataState base, MetadataState newState) {
-        return CompletableFuture.supplyAsync(() -> new Adoption(base, newState), runtime.backgroundExecutor())
+        int featureLevel = runtime.log().getCommonFeatureLevel();
+        return CompletableFuture.supplyAsync(
+                        () -> new Adoption(base, newState, featureLevel), runtime.backgroundExecutor())
                 .thenCompose(this::appendEntries);
     }
 

@@ -6,6 +6,7 @@ import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.proto.JoinedContent;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
 import java.util.ArrayDeque;
@@ -29,11 +30,18 @@ public final class Adoption {
     private static final int MAX_WHOLE_BYTES = 24 << 20;
 
     private final long baseChainHash;
+    private final boolean seedsSketches;
     private final Deque<Supplier<AdoptionStep.Builder>> steps = new ArrayDeque<>();
 
-    /** Takes time that grows with the states. */
-    public Adoption(MetadataState base, MetadataState newState) {
+    /**
+     * Takes time that grows with the states.
+     *
+     * @param commonFeatureLevel the highest level that all catalog replicas are known to support
+     */
+    public Adoption(MetadataState base, MetadataState newState, int commonFeatureLevel) {
         baseChainHash = base.getChainHash();
+        // A replica of an earlier release would ignore seeds_sketches, and compute other statistics.
+        seedsSketches = Feature.SEEDED_SKETCHES.isEnabledAt(Math.max(commonFeatureLevel, newState.getFeatureLevel()));
         Map<BlobId, Blob> missingBlobs = newState.indexBlobs();
         missingBlobs.keySet().removeAll(base.indexBlobs().keySet());
         List<Blob> batch = new ArrayList<>();
@@ -78,7 +86,8 @@ public final class Adoption {
 
     /** Only now are the entry's blobs read onto the heap. */
     public CatalogEntry takeNextEntry() {
-        AdoptionStep.Builder step = steps.remove().get().setBaseChainHash(baseChainHash);
+        AdoptionStep.Builder step =
+                steps.remove().get().setBaseChainHash(baseChainHash).setSeedsSketches(seedsSketches);
         return CatalogEntry.newBuilder()
                 .setFormatVersion(
                         step.hasJoinedBlob() || step.hasJoinedRoot()

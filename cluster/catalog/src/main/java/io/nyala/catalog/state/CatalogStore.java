@@ -215,7 +215,8 @@ public final class CatalogStore implements TopicSource {
             adoptedBlobs.putAll(image.state.indexBlobs());
             adoptedBlobs.putAll(StateCodec.deriveUndoBlobs(root, adoptedBlobs, image.state));
             MetadataState state = StateCodec.decodeRoot(root, adoptedBlobs);
-            replaceImage(new CatalogImage(state, image.sketches.retainTables(state)));
+            SketchStore sketches = image.sketches.retainTables(state);
+            replaceImage(new CatalogImage(state, step.getSeedsSketches() ? sketches.seedSketches(state) : sketches));
         }
     }
 }

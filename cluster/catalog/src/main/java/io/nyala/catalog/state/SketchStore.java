@@ -13,6 +13,7 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.StatisticsCollector;
+import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.vector.Values;
 import io.nyala.vector.VectorBuilder;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
 
     private static final double MATERIAL_RATIO = 0.2;
     private static final double MATERIAL_NULL_FRACTION = 0.05;
+
+    /** The contentDigest of stored sketches whose distinct counts lack the rows from before an adoption. That of all others is 0. */
+    private static final long SEEDED_DIGEST = 1;
 
     /**
      * Accounts for change, which editor has just applied, and adds any new summary to editor.
@@ -67,6 +72,31 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
                 .toList()));
     }
 
+    /** Derives the missing sketches from the published statistics of state, since a backup holds only those. */
+    SketchStore seedSketches(MetadataState state) {
+        TreePMap<Integer, Blob> seeded = sketchesByTableId;
+        for (TableMetadata table : state.getTables().toList()) {
+            if (!seeded.containsKey(table.getId())) {
+                seeded = seeded.plus(table.getId(), createSeed(table.getStatistics()));
+            }
+        }
+        return new SketchStore(seeded);
+    }
+
+    private static Blob createSeed(TableStatistics table) {
+        Map<Integer, ColumnSketch> sketches = new HashMap<>();
+        new TreeMap<>(table.columnsById())
+                .forEach((columnId, column) -> sketches.put(
+                        columnId,
+                        new ColumnSketch(
+                                table.rowCount(),
+                                Math.round(column.nullFraction() * (double) table.rowCount()),
+                                column.minimum(),
+                                column.maximum(),
+                                ByteString.EMPTY)));
+        return new Blob(FileCodec.encodeStatistics(new WriteStatistics(sketches, SEEDED_DIGEST, SEEDED_DIGEST)));
+    }
+
     private SketchStore recordFiles(
             int tableId,
             List<NewFile> files,
@@ -94,8 +124,16 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
                     .ifPresent(sketch -> {
                         merged.put(column.id(), sketch);
                         ColumnStatistics summary = sketch.toStatistics();
-                        if (differsMaterially(
-                                table.getStatistics().columnsById().get(column.id()), summary)) {
+                        ColumnStatistics published =
+                                table.getStatistics().columnsById().get(column.id());
+                        if (published != null && earlier.contentDigest() == SEEDED_DIGEST) {
+                            summary = new ColumnStatistics(
+                                    Math.max(published.distinctCount(), summary.distinctCount()),
+                                    summary.nullFraction(),
+                                    summary.minimum(),
+                                    summary.maximum());
+                        }
+                        if (differsMaterially(published, summary)) {
                             changedSummaries.put(column.id(), summary);
                         }
                     });
@@ -103,8 +141,10 @@ record SketchStore(TreePMap<Integer, Blob> sketchesByTableId) {
         if (!changedSummaries.isEmpty()) {
             editor.applyChange(new Operation.SetStatistics(tableId, changedSummaries));
         }
-        return new SketchStore(
-                sketchesByTableId.plus(tableId, new Blob(FileCodec.encodeStatistics(new WriteStatistics(merged)))));
+        return new SketchStore(sketchesByTableId.plus(
+                tableId,
+                new Blob(FileCodec.encodeStatistics(
+                        new WriteStatistics(merged, earlier.contentDigest(), earlier.valueDigest())))));
     }
 
     private static Map<Integer, ColumnSketch> sketchPartitionKey(List<Column> partitionKey, List<NewFile> files) {

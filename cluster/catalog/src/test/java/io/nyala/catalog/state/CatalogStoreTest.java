@@ -130,6 +130,44 @@ class CatalogStoreTest {
         assertThat(getStatistics().columnsById().get(1).maximum()).isEqualTo(19_999.0);
     }
 
+    @Test
+    void writesAfterARestoreExtendTheRestoredStatistics() throws IOException {
+        commit(createRequest(0, createWrite(0, 10_000)));
+        ColumnStatistics expected = getStatistics().columnsById().get(1);
+        adoptCurrentState(true);
+
+        commit(createRequest(0, createWrite(7, 8)));
+        commit(createRequest(0, createWrite(8, 9)));
+        assertThat(getStatistics().columnsById().get(1)).isEqualTo(expected);
+
+        commit(createRequest(0, createWrite(5_000, 50_000)));
+        assertThat(getStatistics().columnsById().get(1).distinctCount()).isBetween(40_000L, 55_000L);
+        assertThat(getStatistics().columnsById().get(1).minimum()).isEqualTo(0L);
+        assertThat(getStatistics().columnsById().get(1).maximum()).isEqualTo(49_999L);
+    }
+
+    @Test
+    void adoptionOfAnEarlierReleaseReplaysWithoutSeeding() throws IOException {
+        commit(createRequest(0, createWrite(0, 10_000)));
+        adoptCurrentState(false);
+
+        commit(createRequest(0, createWrite(7, 8)));
+        assertThat(getStatistics().columnsById().get(1).distinctCount()).isEqualTo(1);
+    }
+
+    /** @param keepsSeedFlag whether the entries keep seeds_sketches, which earlier releases do not write */
+    private void adoptCurrentState(boolean keepsSeedFlag) throws IOException {
+        Adoption adoption = new Adoption(MetadataState.INITIAL, store.getState(), FeatureLevel.SUPPORTED);
+        store.resetTo(CatalogImage.EMPTY);
+        while (adoption.hasNextEntry()) {
+            CatalogEntry.Builder entry = adoption.takeNextEntry().toBuilder();
+            if (!keepsSeedFlag) {
+                entry.getAdoptionBuilder().clearSeedsSketches();
+            }
+            store.applyEntry(entry.build());
+        }
+    }
+
     /** Build 917ad862 stored no comments in the undo entries of any feature level, so its leader had that blob. */
     @Test
     void adoptionMayOmitAnUndoDefinitionWithoutItsComments() throws IOException {

@@ -64,7 +64,9 @@ public enum Feature {
     /** Tables may have an enforced primary key. */
     PRIMARY_KEYS(6),
     /** Commits may record the sequence numbers of producers, and tables may have a retention period. */
-    STREAMING_APPENDS(6);
+    STREAMING_APPENDS(6),
+    /** An adoption derives missing column sketches from the published statistics. */
+    SEEDED_SKETCHES(6);
 
     private final int level;
 
