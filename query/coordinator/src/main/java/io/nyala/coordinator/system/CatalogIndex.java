@@ -94,7 +94,8 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
                 .addConstants("indisexclusion bool", false)
                 .addConstants("indimmediate bool", true)
                 .addConstants("indisclustered bool", false)
-                .addConstants("indisvalid indisready indislive bool", true)
+                .addLookups("indisvalid bool", (catalog, index) -> index.isValid(catalog))
+                .addConstants("indisready indislive bool", true)
                 .addConstants("indisreplident bool", false)
                 .addColumns("indcollation indclass oid[]", CatalogIndex::listZeros)
                 .addLookups("indexprs text", (catalog, index) -> index.formatRollupQuery(catalog))
@@ -177,6 +178,18 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
 
     private List<Long> listZeros() {
         return Collections.nCopies(listColumnIds().size(), 0L);
+    }
+
+    /** pg_dump omits an invalid index, such as a rollup whose second table has been dropped. */
+    private boolean isValid(CatalogView catalog) {
+        return object == null
+                || object.kind() != ObjectKind.ROLLUP
+                || catalog.getEnvironment()
+                                .derivedData()
+                                .getRollups()
+                                .deriveRollup(catalog.getSnapshot(), object)
+                                .rollup()
+                        != null;
     }
 
     private @Nullable RollupQuery findRollupQuery() {

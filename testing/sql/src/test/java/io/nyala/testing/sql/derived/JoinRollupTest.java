@@ -148,6 +148,14 @@ class JoinRollupTest extends DerivedDataTestBase {
     }
 
     @Test
+    void rollupWithoutItsSecondTableIsAnInvalidIndex() throws SQLException {
+        execute(CREATE_TOTALS);
+        assertThat(execute("SELECT indisvalid FROM pg_index")).isEqualTo("[[t]]");
+        execute("DROP TABLE facts");
+        assertThat(execute("SELECT indisvalid FROM pg_index")).isEqualTo("[[f]]");
+    }
+
+    @Test
     void refusesKeysThatOverlapManyFiles() throws SQLException {
         execute("INSERT INTO facts " + selectFacts(1, 8000, "4 + i % 13"));
         execute(CREATE_TOTALS);
