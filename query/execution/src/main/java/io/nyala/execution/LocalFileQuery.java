@@ -17,9 +17,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Runs plans over single files as background queries of this worker, each on one thread at a time. */
-public record LocalFileQuery(ExecutionEngine engine) implements EntryBuilder.FileQuery {
-    private static final QueryShare SHARE = new QueryShare(ShareOwner.SYSTEM, true, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+/** Runs plans over single files as queries of this worker, each on one thread at a time. isBackground is that of QueryShare. */
+public record LocalFileQuery(ExecutionEngine engine, boolean isBackground) implements EntryBuilder.FileQuery {
 
     @Override
     public void runPlan(PlanNode root, List<ScanSplit> splits, ZoneId zone, Predicate<Batch> consumer) {
@@ -33,7 +32,9 @@ public record LocalFileQuery(ExecutionEngine engine) implements EntryBuilder.Fil
                 1,
                 null);
         Futures.awaitResult(engine.startQuery(
-                        List.of(assignment), new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE), SHARE)
+                        List.of(assignment),
+                        new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE),
+                        new QueryShare(ShareOwner.SYSTEM, isBackground, 0, Long.MAX_VALUE, Long.MAX_VALUE))
                 .getCompletionFuture());
     }
 }

@@ -3,9 +3,11 @@ package io.nyala.coordinator.derived;
 import com.google.protobuf.ByteString;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.index.IndexServer;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.LocalFileQuery;
 import io.nyala.execution.derived.EntryBuilder;
+import io.nyala.execution.index.IndexLayout;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.TableMetadata;
@@ -55,6 +57,7 @@ final class SetMaintainer {
     private long listingNanos = System.nanoTime();
     private final ChangingSources changingSources = new ChangingSources(System::nanoTime);
     private boolean hasPostponedSources;
+    private boolean hasSkippedSource;
     private long lossCount;
     private String error = "";
     private DerivedStatus status = DerivedStatus.getDefaultInstance();
@@ -137,9 +140,21 @@ final class SetMaintainer {
                 .sorted(Comparator.comparingLong(
                         source -> source.getValue().getFirst().file().fileId()))
                 .forEachOrdered(pendingSources::addFirst);
+        if (!hasSkippedSource && failedKeys.isEmpty()) {
+            // The error of a skipped source is not stored, so one is built again after a restart.
+            sources.getSplitsBySourceKey().entrySet().stream()
+                    .filter(source -> isSkipped(source.getKey()))
+                    .findAny()
+                    .ifPresent(pendingSources::add);
+        }
         hasPostponedSources =
                 pendingSources.removeIf(source -> changingSources.recordSource(source.getKey(), source.getValue()));
         error = hasPostponedSources ? "the rows of a file change continually" : error;
+    }
+
+    private boolean isSkipped(ByteString sourceKey) {
+        DerivedEntry entry = set.findEntry(sourceKey);
+        return entry != null && !entry.hasContent();
     }
 
     private void buildPendingEntries() throws IOException {
@@ -163,6 +178,7 @@ final class SetMaintainer {
                 if (outcome.content == null) {
                     failedKeys.add(outcome.sourceKey);
                 } else {
+                    hasSkippedSource |= outcome.content.bytes() == null;
                     set.addEntry(outcome.sourceKey, outcome.content.rowCount(), outcome.content.bytes());
                 }
             }
@@ -177,7 +193,10 @@ final class SetMaintainer {
             return new Outcome(sourceKey, null, "a replica has not been confirmed yet");
         }
         try {
-            EntryBuilder.Content content = builder.buildEntry(sourceKey, splits, new LocalFileQuery(engine));
+            boolean isBackground =
+                    !(builder instanceof IndexLayout) || pendingSources.size() > IndexServer.MAX_FOREGROUND_LIST_COUNT;
+            EntryBuilder.Content content =
+                    builder.buildEntry(sourceKey, splits, new LocalFileQuery(engine, isBackground));
             return new Outcome(
                     sourceKey, content, content.bytes() == null ? "a file has too many distinct keys" : null);
         } catch (NyalaException e) {

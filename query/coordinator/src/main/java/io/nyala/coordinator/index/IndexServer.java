@@ -40,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers lookups in this worker's shards, and serves the postings of its files to the owners of shards. Thread-safe. */
 public final class IndexServer {
+    /**
+     * Up to this many lists are built and read with the priority of a query. Every lookup scans the uncovered files of a
+     * commit, and those scans would delay the background work that covers them.
+     */
+    public static final int MAX_FOREGROUND_LIST_COUNT = 16;
+
     /** With more blocks, a scan is about as fast. */
     private static final int MAX_BLOCK_COUNT = 100_000;
 
@@ -151,6 +157,8 @@ public final class IndexServer {
                 .toList();
         boolean isBuilding = buildMissingLists(current, shard.getIndexDigest(), sourceKeys);
         DerivedSet set = current.store.findSet(shard.getIndexDigest());
+        ReadAccount account =
+                sourceKeys.size() > MAX_FOREGROUND_LIST_COUNT ? ReadAccount.MAINTENANCE : createReadAccount();
         long firstHash = (long) shard.getPrefix() << IndexCluster.getHashBits(shard);
         for (ByteString sourceKey : sourceKeys) {
             DerivedEntry entry = set == null ? null : set.findEntry(sourceKey);
@@ -164,7 +172,7 @@ public final class IndexServer {
                             Postings.HASH_BITS,
                             firstHash,
                             firstHash + IndexCluster.getMaxHash(shard),
-                            ReadAccount.MAINTENANCE,
+                            account,
                             postings::addPosting);
             response.addBuckets(isRead ? postings.encodeBucket() : ByteString.EMPTY);
             response.setIsStalled(response.getIsStalled() || !(isRead || isBuilding));
@@ -188,7 +196,7 @@ public final class IndexServer {
 
     private static @Nullable Map<IndexSource, IntArrayList> findBlocks(
             ShardContent content, IndexLookupRequest request) {
-        ReadAccount account = new ReadAccount(ShareOwner.SYSTEM, _ -> false, _ -> {});
+        ReadAccount account = createReadAccount();
         Map<IndexSource, IntArrayList> blocksBySource = new LinkedHashMap<>();
         AtomicInteger blockCount = new AtomicInteger();
         for (Run run : content.runs()) {
@@ -206,6 +214,10 @@ public final class IndexServer {
             }
         }
         return blocksBySource;
+    }
+
+    private static ReadAccount createReadAccount() {
+        return new ReadAccount(ShareOwner.SYSTEM, _ -> false, _ -> {});
     }
 
     private <T> void registerHandler(int messageType, Parser<T> parser, Function<T, MessageLite> handler) {

@@ -85,6 +85,19 @@ class RollupTest extends DerivedDataTestBase {
     }
 
     @Test
+    void buildErrorIsReportedAfterARestart() throws Exception {
+        execute("CREATE ROLLUP totals AS SELECT kind, sum(10 / kind) FROM facts GROUP BY 1");
+        String[] workerNames = cluster.getWorkerNames().toArray(String[]::new);
+        cluster.killNodes(workerNames);
+        cluster.startNodes(workerNames);
+        session.close();
+        session = cluster.openConnection(0);
+        Await.waitUntil(
+                "the error is reported",
+                () -> execute("SELECT coverage, error FROM system.rollups").equals("[[0, division by zero]]"));
+    }
+
+    @Test
     void damagedAndNewFilesAreCoveredInTheBackground() throws Exception {
         execute(CREATE_TOTALS);
         assertThat(
