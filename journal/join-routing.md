@@ -67,6 +67,24 @@ cluster; medians of 4 runs, processor time in ms:
 
 With 70% of the keys in one file, or with an unclustered table in the join, the planner kept the shuffle.
 
+## After upserts
+
+On 250 machines, 385 queries were planned again between the live mix and the next round of compaction. An upsert adds a small file to each of its partitions, with the key range of the whole partition, and each pair of overlapping files counted as a stream.
+Routing then lost to a broadcast of `customer_id = N`, which is estimated at one row. The most frequent customers have more than the row limit of 150,000, which a routed join divides among its workers.
+
+`freight plans --configuration fleet --scale 10 --skip-old-days --upserts 20` reproduces the plans. For the queries that read the upserted days:
+
+| | `b926d8f4` | Now |
+|---|---|---|
+| `customer_operators` broadcasts, to 160 workers | 11 of 11 | 0 of 11 |
+| `carrier_delays` shuffles | 5 of 17 | 0 of 17 |
+| `affected_customers` shuffles | 4 of 13 | 4 of 13 |
+
+- The streams of a small file pass through relays, so it counts with the square root of its overlaps. With only this change and 60 upserts, 15 of 42 `customer_operators` still broadcast.
+- Against a route, a broadcast to 16 or more workers is charged for at least 0.2% of its scanned rows, up to 50,000. The value is a third of what a Zipf column of 10 million values gives a filter on the value of a random row.
+
+Frequent-value statistics would be exact, but need a new format. The routed joins still have five to six times the streams of a compacted table. No query was timed at this width.
+
 ## Wrong guesses
 
 - The first oracle ran on three workers, each of which holds every file, so the scheduler had no reason to use a second node. It

@@ -21,6 +21,8 @@ class JoinRoutingTest {
     @CsvSource(delimiter = '|', textBlock = """
             orders o JOIN order_lines l ON o.id = l.id                     | orders
             orders o JOIN order_lines l ON o.id = l.id AND o.kind = 1      | orders
+            updated_orders o JOIN day_lines l ON o.id = l.id AND o.kind < 20 | updated_orders
+            updated_orders o JOIN day_lines l ON o.id = l.id AND o.kind + o.id = 7 AND o.kind = 1 AND o.id % 9 = 1 | updated_orders
             orders o JOIN order_lines l ON o.id = l.id AND l.kind = 1      | order_lines
             orders o RIGHT JOIN order_lines l ON o.id = l.id AND o.kind = 1 | orders
             orders o LEFT JOIN order_lines l ON o.id = l.id WHERE o.kind = 1 | order_lines

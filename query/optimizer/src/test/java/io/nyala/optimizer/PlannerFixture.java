@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 
 /** Plans SQL against tables that have manifests and statistics but no data. Every plan is validated, and encoded and decoded. */
 final class PlannerFixture {
@@ -135,6 +136,17 @@ final class PlannerFixture {
                 changes, "order_lines", 4000, index -> new KeyRange(index * 25_000L, index * 25_000L + 49_999));
         addTableWithKeyRanges(changes, "order_views", 4000, _ -> new KeyRange(0, 99_999_999));
         addTableWithKeyRanges(changes, "first_order_lines", 4000, _ -> new KeyRange(0, 99_999));
+        addTableWithKeyRanges(
+                changes, "day_lines", 200, index -> new KeyRange(index * 50_000L, index * 50_000L + 49_999));
+        // The last 80 files are those of updates, which are small and span a whole partition of 50 files.
+        addTableWithKeyRanges(
+                changes,
+                "updated_orders",
+                180,
+                index -> index < 100
+                        ? new KeyRange(index * 100_000L, index * 100_000L + 99_999)
+                        : new KeyRange(index % 2 * 5_000_000L, index % 2 * 5_000_000L + 4_999_999),
+                index -> index < 100 ? 100_000 : 700);
         return Snapshots.createEmpty(featureLevel).withUncommitted(changes);
     }
 
@@ -189,6 +201,15 @@ final class PlannerFixture {
     /** Adds fileCount files of 100,000 rows, in which the column id has the range that rangeFinder returns for the file. */
     private static void addTableWithKeyRanges(
             List<Change> changes, String name, int fileCount, IntFunction<KeyRange> rangeFinder) {
+        addTableWithKeyRanges(changes, name, fileCount, rangeFinder, _ -> 100_000);
+    }
+
+    private static void addTableWithKeyRanges(
+            List<Change> changes,
+            String name,
+            int fileCount,
+            IntFunction<KeyRange> rangeFinder,
+            IntUnaryOperator rowCountFinder) {
         int tableId = MetadataSnapshot.FIRST_OBJECT_ID + changes.size();
         List<Column> columns =
                 List.of(new Column(1, "id", DataType.BIGINT, false), new Column(2, "kind", DataType.BIGINT, false));
@@ -200,8 +221,8 @@ final class PlannerFixture {
             bounds.addBounds(0, ValueBounds.ofRange(range.minimum(), range.maximum(), false));
             files.add(new NewFile(
                     FileIds.createFileId(tableId, index),
-                    2_000_000,
-                    100_000,
+                    20L * rowCountFinder.applyAsInt(index),
+                    rowCountFinder.applyAsInt(index),
                     0,
                     List.of("worker-1"),
                     mapping,

@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
  * 1,000 * (n + 1) to the generated destination, which only tracking lookups read.
  */
 public record ShipmentUpserts(FreightData data, int period) {
-    private static final int FIRST_DAY = FreightData.DAY_COUNT - 7;
+    public static final int FIRST_DAY = FreightData.DAY_COUNT - 7;
 
     /** Returns the period at which an upsert has about rowCount rows. */
     public static int computePeriod(FreightData data, double rowCount) {

@@ -67,6 +67,9 @@ public final class PlansCommand implements Runnable {
     @Option(names = "--queries", description = "Default ${DEFAULT-VALUE}")
     private int queryCount = 10_000;
 
+    @Option(names = "--upserts", description = "Adds the uncompacted files of this many upserts of the live mix")
+    private int upsertCount;
+
     @Option(names = "--explain", description = "Prints one plan of each template")
     private boolean explainsPlans;
 
@@ -77,7 +80,7 @@ public final class PlansCommand implements Runnable {
     @Override
     public void run() {
         FreightData data = dataOptions.createData();
-        MetadataState state = FleetMetadata.createState(data, dataOptions.getWorkerCount());
+        MetadataState state = FleetMetadata.createState(data, dataOptions.getWorkerCount(), upsertCount);
         MembershipView view = new MembershipView(IntStream.range(0, dataOptions.getWorkerCount())
                 .mapToObj(index -> WorkerInfo.createAlive(
                         FleetMetadata.getWorkerName(index), 1, new NodeAddress("localhost", 1), "rack"))

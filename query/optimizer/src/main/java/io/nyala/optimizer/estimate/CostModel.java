@@ -55,6 +55,12 @@ public final class CostModel {
     /** The share of a node's query memory that the rows of one broadcast build side may fill. */
     private static final double MAX_BROADCAST_MEMORY_SHARE = 0.15;
 
+    /** The share of a scan's rows, and the maximum row count, that estimateBroadcastRisk assumes for a filter. */
+    private static final double FREQUENT_VALUE_SHARE = 0.002;
+
+    private static final double MAX_FREQUENT_VALUE_ROW_COUNT = 50_000;
+    private static final int MIN_WIDE_BROADCAST_RECEIVER_COUNT = 16;
+
     private record RouteKey(ScanRanges receivers, @Nullable ScanRanges senders, int senderCount) {}
 
     private final Map<RouteKey, RouteEstimate> routeEstimates = new HashMap<>();
@@ -166,6 +172,20 @@ public final class CostModel {
                         estimateRelay(build, senderCount, receiverCount));
     }
 
+    /**
+     * Returns the expected excess cost of broadcasting build, if its filter on scannedRowCount rows selects a frequent value.
+     * No statistic reveals such values. See journal/join-routing.md.
+     */
+    public double estimateBroadcastRisk(Estimate build, long scannedRowCount, int receiverCount) {
+        double excessRowCount = Math.min(FREQUENT_VALUE_SHARE * (double) scannedRowCount, MAX_FREQUENT_VALUE_ROW_COUNT)
+                - build.rowCount();
+        if (receiverCount < MIN_WIDE_BROADCAST_RECEIVER_COUNT || excessRowCount <= 0) {
+            return 0;
+        }
+        Estimate excess = build.withRows(excessRowCount, build.rowBytes());
+        return receiverCount * (estimateTransfer(excess) + estimateBuild(excess));
+    }
+
     public double estimateShuffle(Estimate input, int senderCount, int receiverCount) {
         return estimateTransfer(input) + (double) senderCount * receiverCount * STREAM_NANOS;
     }
@@ -180,7 +200,7 @@ public final class CostModel {
     /** Returns the cost of sending each row of input to the nodes whose files may hold its key. */
     public double estimateRouting(Estimate input, RouteEstimate route, int senderCount, int receiverCount) {
         return route.estimateCopyCount(receiverCount) * estimateTransfer(input)
-                + Math.min(route.filePairCount(), (double) senderCount * receiverCount) * STREAM_NANOS
+                + Math.min(route.streamCount(), (double) senderCount * receiverCount) * STREAM_NANOS
                 + route.filePairCount() * ROUTED_RANGE_NANOS;
     }
 

@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filesPerRow the mean number of receiving files of a sent row
  * @param filePairCount the pairs of a sending and a receiving file whose ranges intersect
+ * @param streamCount like filePairCount, after relays have merged the streams of small sending files
  * @param maxFileLoad the largest fraction of the sent rows that one file receives
  */
-public record RouteEstimate(double filesPerRow, double filePairCount, double maxFileLoad) {
+public record RouteEstimate(double filesPerRow, double filePairCount, double streamCount, double maxFileLoad) {
+    /** A file with less than this share of the largest file's rows is small. Those of updates are, and they overlap their whole partition. */
+    private static final double SMALL_FILE_SHARE = 0.1;
+
     /** @param senders null if each of senderCount nodes may send any key */
     static RouteEstimate estimateRoute(ScanRanges receivers, @Nullable ScanRanges senders, int senderCount) {
         double meanOverlap = 0;
@@ -24,10 +28,11 @@ public record RouteEstimate(double filesPerRow, double filePairCount, double max
         int receivingFileCount = receivers.getFiles().size();
         double maxPairCount = (double) senderCount * receivingFileCount;
         if (senders == null) {
-            return new RouteEstimate(meanOverlap, maxPairCount, 1);
+            return new RouteEstimate(meanOverlap, maxPairCount, maxPairCount, 1);
         }
         double filesPerRow = 0;
         double pairCount = 0;
+        double streamCount = 0;
         double[] loads = new double[senders.getFiles().size()];
         for (FileRange file : senders.getFiles()) {
             int overlapCount = receivers.countOverlaps(file.range());
@@ -40,6 +45,8 @@ public record RouteEstimate(double filesPerRow, double filePairCount, double max
                             isClustered ? receivers.countOverlaps(file.range().getMidpoint()) : meanOverlap));
             filesPerRow += senders.getRowFraction(file) * copyCount;
             pairCount += overlapCount;
+            boolean isSmall = senders.getRowFraction(file) < SMALL_FILE_SHARE * senders.getMaxRowFraction();
+            streamCount += isSmall ? Math.sqrt(overlapCount) : overlapCount;
             loads[file.index()] =
                     senders.getRowFraction(file) * (isClustered ? copyCount / Math.max(1, overlapCount) : 1);
         }
@@ -48,7 +55,8 @@ public record RouteEstimate(double filesPerRow, double filePairCount, double max
         for (FileRange file : receivers.getFiles()) {
             maxFileLoad = Math.max(maxFileLoad, loadOfRange.applyAsDouble(file.range()));
         }
-        return new RouteEstimate(filesPerRow, Math.min(pairCount, maxPairCount), maxFileLoad);
+        return new RouteEstimate(
+                filesPerRow, Math.min(pairCount, maxPairCount), Math.min(streamCount, maxPairCount), maxFileLoad);
     }
 
     /** Returns how many of nodeCount nodes get a sent row, if the receiving files are assigned at random. */

@@ -59,6 +59,11 @@ public final class ScanRanges {
         return rangesByFileId;
     }
 
+    /** Returns the row count of getFiles. */
+    public long getRowCount() {
+        return rowCount;
+    }
+
     /** Returns the fraction of the rows of getFiles that file holds. */
     public double getRowFraction(FileRange file) {
         return (double) file.rowCount / (double) Math.max(1, rowCount);

@@ -107,14 +107,19 @@ public record JoinRoute(
                 return;
             }
             KeyOrigin sender = sent.originFinder.apply(sendsLeft ? key.left() : key.right());
-            RouteEstimate route = state.costModel()
-                    .estimateRoute(receiverRanges, sender == null ? null : rangeReader.apply(sender), sent.nodeCount);
+            ScanRanges senderRanges = sender == null ? null : rangeReader.apply(sender);
             CostModel costModel = state.costModel();
+            RouteEstimate route = costModel.estimateRoute(receiverRanges, senderRanges, sent.nodeCount);
+            double alternativeCost = alternative.cost;
+            if (alternative.isBroadcast && !sendsLeft && senderRanges != null) {
+                alternativeCost +=
+                        costModel.estimateBroadcastRisk(sent.rows, senderRanges.getRowCount(), local.nodeCount);
+            }
             double cost = costModel.estimateRouting(sent.rows, route, sent.nodeCount, local.nodeCount)
                     + (sendsLeft
                             ? costModel.estimateBuild(local.rows)
                             : route.estimateCopyCount(local.nodeCount) * costModel.estimateBuild(sent.rows));
-            boolean isBeneficial = cost < (alternative.isBroadcast ? MAX_BROADCAST_COST_RATIO : 1) * alternative.cost
+            boolean isBeneficial = cost < (alternative.isBroadcast ? MAX_BROADCAST_COST_RATIO : 1) * alternativeCost
                     && route.filePairCount() <= MAX_FILE_PAIR_COUNT
                     && ((alternative.isBroadcast && !sendsLeft)
                             || isBalanced(
