@@ -27,6 +27,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Bookkeeping that a recovery may undo](durable-bookkeeping.md)
 - [Failure detection](failure-detection.md)
 - [The control plane at 1,000 workers](control-plane-at-scale.md)
+- [Small transfers after a commit](small-transfers.md)
 - [Catalog objects](catalog-objects.md)
 
 ## Transactions

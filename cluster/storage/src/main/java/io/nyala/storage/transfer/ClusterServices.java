@@ -80,8 +80,13 @@ public record ClusterServices(
 
     public <T> CompletableFuture<T> sendRequest(
             String workerName, int messageType, MessageLite request, Parser<T> parser, Duration timeout) {
+        return sendRequest(workerName, Lane.BULK, messageType, request, parser, timeout);
+    }
+
+    <T> CompletableFuture<T> sendRequest(
+            String workerName, Lane lane, int messageType, MessageLite request, Parser<T> parser, Duration timeout) {
         try {
-            return getConnection(workerName).request(messageType, request, parser, timeout);
+            return getConnection(workerName, lane).request(messageType, request, parser, timeout);
         } catch (NyalaException e) {
             return CompletableFuture.failedFuture(e);
         }

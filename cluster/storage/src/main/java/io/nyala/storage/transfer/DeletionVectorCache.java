@@ -10,6 +10,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.rpc.Lane;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
@@ -153,7 +154,12 @@ public final class DeletionVectorCache {
                 .setOffset(vector.offset())
                 .build();
         return services.sendRequest(
-                        holderName, ClusterServices.BITMAP_MESSAGE, request, BitmapResponse.parser(), bitmapTimeout)
+                        holderName,
+                        Lane.selectForTransfer(file.sizeBytes()),
+                        ClusterServices.BITMAP_MESSAGE,
+                        request,
+                        BitmapResponse.parser(),
+                        bitmapTimeout)
                 .thenApplyAsync(
                         response -> {
                             byte[] content = response.getContent().toByteArray();

@@ -10,6 +10,7 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.rpc.Connection;
+import io.nyala.rpc.Lane;
 import io.nyala.rpc.Payloads;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BlockChecksums;
@@ -111,8 +112,7 @@ public final class FileDownloader {
     byte[] downloadContent(FileIdentity file, List<String> sourceNames, long requestNanos) {
         return tryEachSource(file, sourceNames, requestNanos, (name, shouldPostpone) -> {
             byte[] content = new byte[Math.toIntExact(file.sizeBytes())];
-            openChunks(file, services.getConnection(name), Throttle.UNLIMITED, shouldPostpone)
-                    .readNBytes(content, 0, content.length);
+            openChunks(file, name, Throttle.UNLIMITED, shouldPostpone).readNBytes(content, 0, content.length);
             verifyChecksums(file, name, BlockChecksums.computeChecksums(content));
             return content;
         });
@@ -169,6 +169,7 @@ public final class FileDownloader {
     private void probeSource(String sourceName, FileIdentity file) {
         services.sendRequest(
                         sourceName,
+                        selectLane(file, false),
                         ClusterServices.READ_MESSAGE,
                         createRequest(file, 0).toBuilder().setLength(0).build(),
                         Empty.parser(),
@@ -216,10 +217,7 @@ public final class FileDownloader {
         boolean isComplete = false;
         try {
             BlockChecksums checksums = ChecksumFiles.copyStream(
-                    openChunks(file, services.getConnection(sourceName), throttle, shouldPostpone),
-                    file.sizeBytes(),
-                    path,
-                    _ -> {});
+                    openChunks(file, sourceName, throttle, shouldPostpone), file.sizeBytes(), path, _ -> {});
             verifyChecksums(file, sourceName, checksums);
             isComplete = true;
             return new Download(path, checksums);
@@ -237,11 +235,16 @@ public final class FileDownloader {
         }
     }
 
+    private static Lane selectLane(FileIdentity file, boolean isRepair) {
+        return isRepair ? Lane.BULK : Lane.selectForTransfer(file.sizeBytes());
+    }
+
     /** Keeps one request in flight while the previous chunk is read. The stream holds no resource, and closing it reads the rest. */
     @SuppressWarnings("JdkObsolete")
-    private static InputStream openChunks(
-            FileIdentity file, Connection source, Throttle throttle, Predicate<Duration> shouldPostpone) {
+    private InputStream openChunks(
+            FileIdentity file, String sourceName, Throttle throttle, Predicate<Duration> shouldPostpone) {
         boolean isRepair = throttle != Throttle.UNLIMITED;
+        Connection source = services.getConnection(sourceName, selectLane(file, isRepair));
         return new SequenceInputStream(new Enumeration<>() {
             private CompletableFuture<byte[]> nextChunk = requestChunk(source, file, 0, isRepair);
             private long position;

@@ -8,6 +8,7 @@ import io.nyala.common.ThreadPools;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.config.StorageConfig;
 import io.nyala.storage.disk.DiskHealth;
@@ -199,8 +200,10 @@ public final class ReplicaCopier {
         }
         Duration timeout = (request.getIsRepair() ? BASE_REPAIR_TIMEOUT : BASE_COPY_TIMEOUT)
                 .plusSeconds(byteCount / MIN_BYTES_PER_SECOND);
+        // The request and its response are small, whatever the size of the files.
+        Lane lane = request.getIsRepair() ? Lane.BULK : Lane.DATA;
         return services.sendRequest(
-                targetName, ClusterServices.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
+                targetName, lane, ClusterServices.COPY_MESSAGE, request.build(), Acknowledgement.parser(), timeout);
     }
 
     /** Blocks. Whether each local disk with one of files still has it. It looks up one file per disk. */

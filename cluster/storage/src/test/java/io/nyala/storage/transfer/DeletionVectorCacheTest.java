@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.rpc.Lane;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.VectorFileFormat;
@@ -70,6 +71,19 @@ class DeletionVectorCacheTest {
 
         verifyBitmaps(bitmaps.size());
         assertThat(getDownloadedBytes() / file.sizeBytes()).isOne();
+    }
+
+    @Test
+    void bitmapsAndSmallFilesNeedNoBulkConnection() {
+        HOLDER_NAMES.forEach(this::createCache);
+
+        verifyBitmaps(bitmaps.size());
+
+        ClusterServices services = workers.getWorker("c").services();
+        assertThat(services.membership().getView().getWorkers())
+                .hasSize(3)
+                .noneMatch(worker ->
+                        services.transport().hasConnection(worker.address(), worker.incarnation(), Lane.BULK));
     }
 
     @Test

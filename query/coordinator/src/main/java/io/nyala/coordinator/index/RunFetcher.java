@@ -36,6 +36,7 @@ final class RunFetcher {
     private final MetadataSnapshot snapshot;
     private final SupplierHealth suppliers;
     private final Map<WorkerInfo, List<IndexSource>> sourcesByHolder = new HashMap<>();
+    private final Map<WorkerInfo, Long> postingCountsByHolder = new HashMap<>();
     private int sourceCount;
     private long postingCount;
     private boolean hasWorkingSupplier;
@@ -70,7 +71,9 @@ final class RunFetcher {
                         .computeIfAbsent(holder, _ -> new ArrayList<>())
                         .add(coverage.manifest().sources.asList().get(ordinals[index]));
                 sourceCount++;
-                postingCount += Math.min(file.rowCount(), IndexSource.MAX_ROW_COUNT) >> shard.getBitCount();
+                long sourcePostingCount = Math.min(file.rowCount(), IndexSource.MAX_ROW_COUNT) >> shard.getBitCount();
+                postingCount += sourcePostingCount;
+                postingCountsByHolder.merge(holder, sourcePostingCount, Long::sum);
             }
         }
     }
@@ -121,7 +124,9 @@ final class RunFetcher {
                 .build();
         CompletableFuture<PostingsResponse> response = server.cluster.isLocal(holder)
                 ? CompletableFuture.supplyAsync(() -> server.readPostings(request), Thread::startVirtualThread)
-                : holder.getConnection(server.cluster.transport(), Lane.BULK)
+                : holder.getConnection(
+                                server.cluster.transport(),
+                                Lane.selectForTransfer(Long.BYTES * postingCountsByHolder.getOrDefault(holder, 0L)))
                         .request(IndexCluster.POSTINGS_MESSAGE, request, PostingsResponse.parser(), REQUEST_TIMEOUT);
         return response.exceptionally(
                 _ -> PostingsResponse.newBuilder().setIsStalled(true).build());
