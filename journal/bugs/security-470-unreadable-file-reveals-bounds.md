@@ -5,5 +5,15 @@ With all replicas of a file damaged, a view's reader got XX001 for `salary > 699
 `UnreadableFiles` now fails the statement if any file that the view alone admits has only dead or damaged replicas. Such readers so lose the whole table while one file is lost; pruning by the partition key would have
 revealed that file's partition. It walks the files only while some replica set has no intact member. `DamagedReplicaTest.theErrorOfALostFileDoesNotDependOnItsHiddenBounds` covers it.
 
-**Left.** The read that discovers the damage still depends on the bounds, and nobody records an unreadable external file. A list on each coordinator was rejected: 250 coordinators allow 250 steps of a bisection.
-The statement's run time shows the same bounds, for every file.
+**External files.** Nobody records that one is missing or undecodable, so the same bisection worked on them for as long as the file stayed so.
+
+| Option | Verdict |
+|---|---|
+| A list of unreadable files on each coordinator | 250 coordinators allow 250 steps of a bisection |
+| Check that each file exists | One request per file and statement, and it misses undecodable files |
+| **The reader's conditions prune nothing below a filter or join over an external table** | Chosen. The view's own conditions still prune. A lookup scans all that they admit |
+
+`ParquetTreeTest.errorOfAMissingFileDoesNotDependOnHiddenRows` was the `@KnownBug` test, and now also covers views, joins and limits.
+
+**Left.** The read that discovers the loss of all replicas of a managed file still depends on that file's bounds. It must fail, and a read that skips the file cannot know of the loss, so only disabling
+pruning for all tables would hide it. The statement's run time shows the same bounds, for every file.

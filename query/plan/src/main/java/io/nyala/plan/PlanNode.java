@@ -323,7 +323,7 @@ public sealed interface PlanNode {
             UNRESTRICTED,
             /** What is skipped must not affect the plan. */
             DEFERRED,
-            /** The view can fail on a row that it excludes, so its error would show what was skipped. */
+            /** The view can fail on a row or an external file that it hides, so its error would show what was skipped. */
             NONE
         }
 

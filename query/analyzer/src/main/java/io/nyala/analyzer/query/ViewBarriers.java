@@ -2,6 +2,7 @@ package io.nyala.analyzer.query;
 
 import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.function.EvaluationContext;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
@@ -24,24 +25,27 @@ public final class ViewBarriers {
      * Permits pruning below each barrier of root that forbids it only because of scalar subqueries, if all of these pass
      * isSingleRow. Returns root itself if there is no such barrier.
      */
-    public static PlanNode permitPruning(PlanNode root, EvaluationContext context, Predicate<PlanNode> isSingleRow) {
-        return permitPruning(root, context, isSingleRow, new IdentityHashMap<>());
+    public static PlanNode permitPruning(
+            PlanNode root, MetadataSnapshot snapshot, EvaluationContext context, Predicate<PlanNode> isSingleRow) {
+        return permitPruning(root, snapshot, context, isSingleRow, new IdentityHashMap<>());
     }
 
     /** @param results keeps one node object for all references of a WITH query */
     private static PlanNode permitPruning(
             PlanNode node,
+            MetadataSnapshot snapshot,
             EvaluationContext context,
             Predicate<PlanNode> isSingleRow,
             IdentityHashMap<PlanNode, PlanNode> results) {
         PlanNode result = results.get(node);
         if (result == null) {
-            result = PlanTraversal.rewriteInputs(node, input -> permitPruning(input, context, isSingleRow, results));
+            result = PlanTraversal.rewriteInputs(
+                    node, input -> permitPruning(input, snapshot, context, isSingleRow, results));
             if (result instanceof SecurityBarrier barrier
                     && !barrier.permitsPruning()
-                    && choosePruning(barrier, new PlanErrors(context, _ -> false)) == Pruning.NONE
-                    && choosePruning(barrier, new PlanErrors(context, _ -> true)) != Pruning.NONE
-                    && choosePruning(barrier, new PlanErrors(context, isSingleRow)) != Pruning.NONE) {
+                    && choosePruning(barrier, new PlanErrors(snapshot, context, _ -> false)) == Pruning.NONE
+                    && choosePruning(barrier, new PlanErrors(snapshot, context, _ -> true)) != Pruning.NONE
+                    && choosePruning(barrier, new PlanErrors(snapshot, context, isSingleRow)) != Pruning.NONE) {
                 result = new SecurityBarrier(barrier.input(), barrier.viewName(), Pruning.DEFERRED, barrier.canFail());
             }
             results.put(node, result);
@@ -58,7 +62,10 @@ public final class ViewBarriers {
             case PlanNode.Aggregate _, PlanNode.Expand _, PlanNode.Window _, PlanNode.Sort _ ->
                 pruning = Pruning.DEFERRED;
             default -> {
-                return PlanTraversal.containsNode(node, errors::canFailOnRow) ? Pruning.NONE : Pruning.DEFERRED;
+                return PlanTraversal.containsNode(
+                                node, descendant -> errors.canFailOnRow(descendant) || errors.canFailOnFile(descendant))
+                        ? Pruning.NONE
+                        : Pruning.DEFERRED;
             }
         }
         for (PlanNode input : node.getInputs()) {

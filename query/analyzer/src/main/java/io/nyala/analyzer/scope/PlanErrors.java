@@ -5,6 +5,8 @@ import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
@@ -41,15 +43,17 @@ public final class PlanErrors {
     /** A sum of such numbers would need more rows than any table has to overflow. */
     private static final int MAX_SAFE_SUM_PRECISION = 24;
 
+    private final MetadataSnapshot snapshot;
     private final EvaluationContext context;
     private final Predicate<PlanNode> isSingleRow;
 
     public PlanErrors(Scope scope) {
-        this(scope.state().getContext().evaluationContext(), _ -> false);
+        this(scope.state().getContext().snapshot(), scope.state().getContext().evaluationContext(), _ -> false);
     }
 
     /** @param isSingleRow whether a scalar subquery is known to return at most one row, although its plan could return more */
-    public PlanErrors(EvaluationContext context, Predicate<PlanNode> isSingleRow) {
+    public PlanErrors(MetadataSnapshot snapshot, EvaluationContext context, Predicate<PlanNode> isSingleRow) {
+        this.snapshot = snapshot;
         this.context = context;
         this.isSingleRow = isSingleRow;
     }
@@ -57,6 +61,12 @@ public final class PlanErrors {
     /** Whether any operator of root can fail, or never end. */
     public boolean canFailAnywhere(PlanNode root) {
         return PlanTraversal.containsNode(root, node -> node instanceof PlanNode.RecursiveUnion || canFailOnRow(node));
+    }
+
+    /** Whether node scans an external table, any file of which may be missing or undecodable without the cluster's knowledge. */
+    public boolean canFailOnFile(PlanNode node) {
+        return node instanceof PlanNode.TableScan scan
+                && ScanTableIds.getTable(snapshot, scan.tableId()).isExternal();
     }
 
     /** Whether node itself can fail, not counting its inputs. */

@@ -100,7 +100,8 @@ public final class PlanRunner implements SourceQuery.Runner {
         // runPlan verifies the assumption that these subqueries cannot fail.
         PlanNode assumedRoot = SecurityBarriers.countBarriers(root) == 0
                 ? root
-                : ViewBarriers.permitPruning(root, planScope.evaluationContext(), PlanRunner::canRunFirst);
+                : ViewBarriers.permitPruning(
+                        root, planScope.getSnapshot(), planScope.evaluationContext(), PlanRunner::canRunFirst);
         return optimizePlan(planScope, assumedRoot, resultColumns, root);
     }
 
@@ -187,6 +188,7 @@ public final class PlanRunner implements SourceQuery.Runner {
         IdentityHashMap<PlanNode, Boolean> isSingleRowBySubquery = new IdentityHashMap<>();
         PlanNode root = ViewBarriers.permitPruning(
                 plan.analyzedRoot(),
+                plan.scope().getSnapshot(),
                 plan.scope().evaluationContext(),
                 subquery -> canRunFirst(subquery)
                         && isSingleRowBySubquery.computeIfAbsent(subquery, _ -> returnsAtMostOneRow(subquery, plan)));

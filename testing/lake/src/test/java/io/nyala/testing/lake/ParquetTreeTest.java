@@ -197,19 +197,38 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
-    @KnownBug(id = "security-470", failure = "the bound of a hidden row")
     void errorOfAMissingFileDoesNotDependOnHiddenRows() throws Exception {
         writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
         Path file = writeParquet(directory.resolve("k=7/a.parquet"), "SELECT unnest([2, 4]) AS id");
         execute(formatCreate("e"));
         execute("GRANT USAGE ON SCHEMA " + schemaName + " TO PUBLIC; GRANT SELECT ON e TO PUBLIC");
         execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (id IN (1, 3))");
+        execute("CREATE VIEW v AS SELECT * FROM e WHERE id IN (1, 3); GRANT SELECT ON v TO PUBLIC");
         execute("CREATE ROLE bounds_reader; SET ROLE bounds_reader");
         Files.delete(file);
         assertFails("SELECT id FROM e WHERE k IN ('1', '7')", "58P01");
-        assertThat(catchThrowable(() -> queryRows("SELECT id FROM e WHERE k IN ('1', '8')")))
-                .as("the bound of a hidden row")
-                .isNotNull();
+        for (String relationName : List.of("e", "v")) {
+            for (String clause : List.of(
+                    "WHERE k IN ('1', '8')",
+                    "WHERE id > 4",
+                    "JOIN (VALUES (1::bigint), (8)) other (k) USING (k)",
+                    "WHERE id IN (SELECT n FROM generate_series(5, 6) n)",
+                    "ORDER BY id LIMIT 1")) {
+                assertFails("SELECT id FROM " + relationName + " " + clause, "58P01");
+            }
+        }
+    }
+
+    @Test
+    void fileThatThePolicyExcludesIsNotRead() throws Exception {
+        writeParquet(directory.resolve("k=1/a.parquet"), "SELECT 1 AS id");
+        Path hiddenFile = writeParquet(directory.resolve("k=7/a.parquet"), "SELECT 1 AS id");
+        execute(formatCreate("e"));
+        execute("GRANT USAGE ON SCHEMA " + schemaName + " TO PUBLIC; GRANT SELECT ON e TO PUBLIC");
+        execute("ALTER TABLE e ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON e USING (k <> '7')");
+        execute("CREATE ROLE partition_reader; SET ROLE partition_reader");
+        Files.delete(hiddenFile);
+        assertThat(queryRows("SELECT id FROM e WHERE id = 1")).containsExactly("1");
     }
 
     @Test
