@@ -5,6 +5,8 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.tree.DeferredConditions;
+import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +30,11 @@ public record ScanFiles(
      * @param plannedScan the scan with its whole filter, in which DeferredConditions are still wrapped
      * @param keyConditions the results of those key queries that have no DeferredConditions themselves
      */
-    public record Narrowing(TableScan plannedScan, List<Expression> keyConditions) {}
+    public record Narrowing(TableScan plannedScan, List<Expression> keyConditions) {
+        public boolean hasDeferredConditions() {
+            return DeferredConditions.unwrapScan(plannedScan) != plannedScan;
+        }
+    }
 
     public ScanFiles(TableMetadata table, List<ScanFile> files) {
         this(table, files, null, WHOLE_FILES);
@@ -55,6 +61,13 @@ public record ScanFiles(
             }
         }
         return parts;
+    }
+
+    /** Returns the columns of scan, and those that it omits only because of the files that DeferredConditions have selected. */
+    public List<ScanColumn> getPlannedColumns(TableScan scan) {
+        return narrowing != null && narrowing.hasDeferredConditions()
+                ? narrowing.plannedScan.columns()
+                : scan.columns();
     }
 
     /** @param plannedScan is ignored if the files have been narrowed before */

@@ -12,7 +12,6 @@ import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.ExpressionSimplifier;
 import io.nyala.optimizer.state.PlanningState;
-import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.ExpressionRewrites;
@@ -60,8 +59,7 @@ record ScanRestriction(
     private boolean hasDeferredConditions() {
         return query.scans().stream()
                 .map(ScanFiles::narrowing)
-                .anyMatch(narrowing -> narrowing != null
-                        && DeferredConditions.unwrapScan(narrowing.plannedScan()) != narrowing.plannedScan());
+                .anyMatch(narrowing -> narrowing != null && narrowing.hasDeferredConditions());
     }
 
     /** Replaces the files of scan in scans. */

@@ -16,6 +16,7 @@ import io.nyala.runtime.setting.ByteSizes;
 import io.nyala.runtime.setting.GroupOption;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.type.DataType;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -89,16 +90,16 @@ public record ScanLimit(ResourceGroup group) {
                 .mapToDouble(scan -> {
                     ScanFiles files = query.scans().get(scan.scanId());
                     return scan.getReadRowShare()
-                            * estimateColumnShare(scan, files.table())
+                            * estimateColumnShare(files.getPlannedColumns(scan), files.table())
                             * sizeEstimator.applyAsDouble(files);
                 })
                 .sum();
     }
 
     /** The catalog has the sizes of files but not of columns, so a file is divided by the estimated widths of its columns. */
-    private static double estimateColumnShare(PlanNode.TableScan scan, TableMetadata table) {
+    private static double estimateColumnShare(List<PlanNode.ScanColumn> columns, TableMetadata table) {
         Set<Integer> scannedIds =
-                scan.columns().stream().map(PlanNode.ScanColumn::tableColumnId).collect(Collectors.toSet());
+                columns.stream().map(PlanNode.ScanColumn::tableColumnId).collect(Collectors.toSet());
         double scannedBits = estimateRowBits(table, column -> scannedIds.contains(column.id()));
         return scannedBits == 0 ? 0 : scannedBits / estimateRowBits(table, _ -> true);
     }

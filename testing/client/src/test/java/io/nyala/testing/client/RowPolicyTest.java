@@ -125,6 +125,22 @@ class RowPolicyTest extends ClientTestBase {
         }
     }
 
+    /** A scan omits the policy's column if the bounds of the files that it reads prove the policy. */
+    @Test
+    void scanEstimateDoesNotDependOnTheFilesThatMatch() throws SQLException {
+        execute(
+                "CREATE TABLE loads PARTITIONED BY (part) AS SELECT n / 1000 AS part, CASE n WHEN 1500 THEN -1 ELSE n END AS owner_id, CASE n WHEN 1500 THEN 7000 ELSE 1 + n / 1000 END AS weight FROM generate_series(0, 1999) n",
+                "GRANT SELECT ON loads TO PUBLIC",
+                "ALTER TABLE loads ENABLE ROW LEVEL SECURITY",
+                "CREATE POLICY visible ON loads USING (owner_id >= 0)",
+                "CREATE RESOURCE GROUP " + readerName,
+                "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
+        String sql = "SELECT sum(weight) FROM loads WHERE weight = 1 OR weight = ";
+        assertThat(findMinScanLimit(sql + 7001))
+                .isEqualTo(findMinScanLimit(sql + 7000))
+                .isBetween(2, 65535);
+    }
+
     @Test
     void scanLimitAdmitsOnlySelectiveConditions() throws SQLException {
         execute(
@@ -393,6 +409,17 @@ class RowPolicyTest extends ClientTestBase {
         assertFails(reader, "INSERT INTO events VALUES ('2026-01-01 08:00')", "42501");
         query(reader, "INSERT INTO events VALUES ('2026-01-01 10:00')");
         assertThat(query("SELECT max(at) FROM events")).containsExactly("2026-01-01 01:00:00+00");
+    }
+
+    /** Returns the lowest max_scanned_bytes, up to 65536, that admits sql. */
+    private int findMinScanLimit(String sql) throws SQLException {
+        int refusedBytes = 0;
+        for (int stepBytes = 1 << 15; stepBytes > 0; stepBytes /= 2) {
+            execute("ALTER RESOURCE GROUP %s SET (max_scanned_bytes = '%d B')"
+                    .formatted(readerName, refusedBytes + stepBytes));
+            refusedBytes += executeAndRollBack(sql).equals("53400") ? stepBytes : 0;
+        }
+        return refusedBytes + 1;
     }
 
     /** Returns the SQLSTATE of sql. */
