@@ -32,6 +32,18 @@ public record ExternalIdentity(boolean isExternalUser, List<String> groupNames) 
         return new ExternalIdentity(reader.readBoolean(), reader.readStrings());
     }
 
+    /** Throws if one of roles is a member of user. It would inherit each role that a provider's groups give to user. */
+    public static void checkNoMembers(Role user, Iterable<Role> roles) {
+        for (Role role : roles) {
+            if (role.memberOfIds().contains(user.id())) {
+                throw new NyalaException(
+                        SqlState.INVALID_GRANT_OPERATION,
+                        "role \"%s\" cannot both log in through an identity provider and have the member \"%s\""
+                                .formatted(user.name(), role.name()));
+            }
+        }
+    }
+
     public static boolean isSettingName(String name) {
         return name.equals(AUTHENTICATION_SETTING) || name.equals(GROUPS_SETTING);
     }

@@ -41,6 +41,10 @@ public record RoleAttributes(
         return new RoleAttributes(bypassesRowSecurity, canCreateRoles, validUntilMicros, roleIds);
     }
 
+    public RoleAttributes withoutAdministrators() {
+        return new RoleAttributes(bypassesRowSecurity, canCreateRoles, validUntilMicros, List.of());
+    }
+
     public Role applyTo(Role role) {
         ByteString bytes = equals(DEFAULT)
                 ? ByteString.EMPTY

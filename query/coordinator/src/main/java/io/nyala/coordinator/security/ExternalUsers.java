@@ -79,6 +79,7 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
         } else if (snapshot.findRole(user.id()).isEmpty()) {
             changes.put(new Change.CreateRole(user), createRecord("CREATE ROLE", "CREATE USER " + quotedName));
         }
+        ExternalIdentity.checkNoMembers(user, snapshot.getRoles());
         expectedMemberships.forEach((group, isMember) -> {
             if (user.memberOfIds().contains(group.id()) != isMember) {
                 String groupName = SqlQuoting.quoteIdentifier(group.name());

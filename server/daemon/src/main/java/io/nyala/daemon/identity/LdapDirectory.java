@@ -1,7 +1,6 @@
 package io.nyala.daemon.identity;
 
 import com.unboundid.ldap.sdk.DN;
-import com.unboundid.ldap.sdk.FailoverServerSet;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
@@ -33,7 +32,7 @@ import javax.net.SocketFactory;
 final class LdapDirectory implements IdentityProvider {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(dn|user)}");
 
-    private final ServerSet servers;
+    private final List<ServerSet> servers = new ArrayList<>();
     private final String baseDn;
     private final String bindDn;
     private final String bindPassword;
@@ -46,20 +45,18 @@ final class LdapDirectory implements IdentityProvider {
         options.setResponseTimeoutMillis(IdentityProviders.TIMEOUT_MILLIS);
         options.setUseSynchronousMode(true);
         options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
-        SocketFactory tlsSockets = IdentityProviders.createTlsSocketFactory(settings);
-        List<ServerSet> serverSets = new ArrayList<>();
+        SocketFactory tlsSockets = new TimeoutSocketFactory(IdentityProviders.createTlsSocketFactory(settings));
         for (URI url : settings.getValue(DaemonSetting.LDAP_URLS)) {
             boolean usesTls = IdentityProviders.requirePrivateUrl(url, "ldap", "an entry of ldap-urls")
                     .getScheme()
                     .equals("ldaps");
             int defaultPort = usesTls ? 636 : 389;
-            serverSets.add(new SingleServerSet(
+            servers.add(new SingleServerSet(
                     url.getHost(),
                     url.getPort() < 0 ? defaultPort : url.getPort(),
                     usesTls ? tlsSockets : SocketFactory.getDefault(),
                     options));
         }
-        servers = new FailoverServerSet(serverSets);
         baseDn = settings.getValue(DaemonSetting.LDAP_BASE_DN);
         bindDn = settings.findValue(DaemonSetting.LDAP_BIND_DN).orElse("");
         bindPassword = bindDn.isEmpty() ? "" : settings.readSecretFile(DaemonSetting.LDAP_BIND_PASSWORD_FILE);
@@ -90,7 +87,25 @@ final class LdapDirectory implements IdentityProvider {
         if (credential.isEmpty()) {
             throw new NyalaException(SqlState.INVALID_PASSWORD, "the password is empty");
         }
-        try (LDAPConnection connection = servers.getConnection()) {
+        // FailoverServerSet would not skip a server that accepts the connection and then fails a request.
+        for (int serverIndex = 0; ; serverIndex++) {
+            try {
+                return verifyOnServer(servers.get(serverIndex), userName, credential);
+            } catch (LDAPException e) {
+                if (serverIndex == servers.size() - 1) {
+                    throw new NyalaException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "the LDAP directory cannot verify logins: "
+                                    + e.getResultCode().getName(),
+                            e);
+                }
+            }
+        }
+    }
+
+    private Predicate<String> verifyOnServer(ServerSet server, String userName, String credential)
+            throws LDAPException {
+        try (LDAPConnection connection = server.getConnection()) {
             connection.bind(bindDn, bindPassword);
             String userDn = findUserDn(connection, userName);
             Set<DN> groupDns = new HashSet<>();
@@ -101,12 +116,6 @@ final class LdapDirectory implements IdentityProvider {
             }
             bindUser(connection, userDn, credential);
             return groupName -> containsDn(groupDns, groupName);
-        } catch (LDAPException e) {
-            throw new NyalaException(
-                    SqlState.CANNOT_CONNECT_NOW,
-                    "the LDAP directory cannot verify logins: "
-                            + e.getResultCode().getName(),
-                    e);
         }
     }
 
@@ -149,7 +158,7 @@ final class LdapDirectory implements IdentityProvider {
 
     private static boolean containsDn(Set<DN> groupDns, String groupName) {
         try {
-            return groupDns.contains(new DN(groupName));
+            return !groupName.startsWith(OidcIssuer.GROUP_PREFIX) && groupDns.contains(new DN(groupName));
         } catch (LDAPException _) {
             return false; // It names a group of the token issuer.
         }

@@ -6,6 +6,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
@@ -17,6 +18,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
+import com.unboundid.ldap.sdk.DN;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.IdentityProvider;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies the signed tokens of one OpenID Connect issuer against its published keys, which are cached. Thread-safe. */
 final class OidcIssuer implements IdentityProvider {
+    /** Marks an entry of external_groups as a value of the token's claim. */
+    static final String GROUP_PREFIX = "oidc:";
+
     /** Three parts in base64url, of which the first is a JSON object. */
     private static final Pattern TOKEN = Pattern.compile("e[wy][\\w-]{14,}\\.[\\w-]+\\.[\\w-]*");
 
@@ -89,12 +95,22 @@ final class OidcIssuer implements IdentityProvider {
             throw new NyalaException(SqlState.INVALID_PASSWORD, "the token's email address is not verified");
         }
         Object groups = claims.getClaim(groupsClaim);
-        return groupName -> groups instanceof List<?> names ? names.contains(groupName) : groupName.equals(groups);
+        List<?> claimedNames = groups instanceof List<?> names ? names : Collections.singletonList(groups);
+        // A distinguished name without the prefix is a group of the LDAP directory.
+        return groupName -> groupName.startsWith(GROUP_PREFIX)
+                ? claimedNames.contains(groupName.substring(GROUP_PREFIX.length()))
+                : claimedNames.contains(groupName) && !DN.isValidDN(groupName);
     }
 
     private JWTClaimsSet verifyToken(String token) {
         try {
             return getProcessor().process(token, null);
+        } catch (RateLimitReachedException e) {
+            throw new NyalaException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "no matching key is known for the token, and the keys of the OIDC issuer were requested within the last 30 s",
+                            e)
+                    .withHint("If the issuer has retired the token's key, get a new token. Otherwise retry in 30 s.");
         } catch (KeySourceException e) {
             throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the keys of the OIDC issuer cannot be read", e);
         } catch (ParseException e) {

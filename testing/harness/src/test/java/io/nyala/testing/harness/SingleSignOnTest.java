@@ -4,6 +4,7 @@ import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.PlainJWT;
 import com.unboundid.ldap.listener.InMemoryDirectoryServer;
 import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
@@ -15,6 +16,7 @@ import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.identity.IdentityProviders;
 import io.nyala.rpc.config.TlsConfig;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -190,6 +192,83 @@ class SingleSignOnTest {
         try (Connection connection = logIn("t7@freight", token)) {
             assertThat(executeSql(connection, "SELECT current_user FROM shipments"))
                     .containsExactly(List.of("t7@freight"));
+        }
+    }
+
+    @Test
+    void mappedRoleReachesNoMemberOfAnExternalUser() throws Exception {
+        cluster.executeSql(0, "CREATE USER desk CREATEROLE PASSWORD 'local'");
+        try (Connection desk = logIn("desk", "local");
+                Connection administrator = cluster.openConnection(0)) {
+            executeSql(desk, "CREATE USER bob");
+            executeSql(administrator, "BEGIN; ALTER ROLE bob SET authentication = external");
+            executeSql(desk, "GRANT bob TO desk");
+            executeSql(administrator, "COMMIT");
+            String token = issuer.signToken(issuer.createClaims("bob", "analysts"));
+            assertThatThrownBy(() -> logIn("bob", token)).hasMessageContaining("member \"desk\"");
+
+            executeSql(administrator, "REVOKE bob FROM desk");
+            logIn("bob", token).close();
+            assertThatThrownBy(() -> executeSql(desk, "GRANT bob TO desk"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42501");
+            assertThatThrownBy(() -> executeSql(administrator, "CREATE USER second IN ROLE bob"))
+                    .hasFieldOrPropertyWithValue("SQLState", "0LP01");
+            assertThatThrownBy(() -> executeSql(desk, "TABLE shipments"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42501");
+
+            executeSql(desk, "CREATE USER max");
+            executeSql(desk, "BEGIN; GRANT max TO desk");
+            executeSql(administrator, "ALTER ROLE max SET authentication = external");
+            assertThatThrownBy(() -> executeSql(desk, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+
+            executeSql(desk, "CREATE USER eve; GRANT eve TO desk");
+            assertThatThrownBy(() -> executeSql(administrator, "ALTER ROLE eve SET authentication = external"))
+                    .hasMessageContaining("member \"desk\"");
+        }
+    }
+
+    @Test
+    void groupOfOneProviderGivesNoRoleOfTheOther() throws Exception {
+        assertRefused("dn1", issuer.signToken(issuer.createClaims("dn1", "CN=Analysts, DC=freight")), "28000");
+        cluster.executeSql(
+                0, "CREATE ROLE claimed; ALTER ROLE claimed SET external_groups = 'oidc:" + ANALYSTS_DN + "'");
+        addUser("dn2");
+        changeGroup("add", "dn2");
+        String sql = "SELECT pg_has_role('analysts', 'member'), pg_has_role('claimed', 'member')";
+        try (Connection connection = logIn("dn2", issuer.signToken(issuer.createClaims("dn2", ANALYSTS_DN)))) {
+            assertThat(executeSql(connection, sql)).containsExactly(List.of("f", "t"));
+        }
+        try (Connection connection = logIn("dn2", "password-of-dn2")) {
+            assertThat(executeSql(connection, sql)).containsExactly(List.of("t", "f"));
+        }
+    }
+
+    @Test
+    void directoryServerThatNeverRespondsIsSkipped() throws Exception {
+        addUser("failover");
+        changeGroup("add", "failover");
+        try (ServerSocket silentServer = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            Map<String, String> flags = new HashMap<>(settings);
+            flags.put(
+                    "ldap-urls",
+                    "ldap://127.0.0.1:%1$d,ldaps://127.0.0.1:%1$d,%2$s"
+                            .formatted(silentServer.getLocalPort(), settings.get("ldap-urls")));
+            IdentityProvider provider = IdentityProviders.createProviders(Settings.load(NodeRole.WORKER, null, flags))
+                    .getLast();
+            assertThat(provider.verifyCredential("failover", "password-of-failover"))
+                    .accepts(ANALYSTS_DN);
+        }
+    }
+
+    @Test
+    void retiredKeyIsNotReportedAsAnOutage() throws Exception {
+        IdentityProvider provider = IdentityProviders.createProviders(Settings.load(NodeRole.WORKER, null, settings))
+                .getFirst();
+        String token = TokenIssuer.signToken(
+                issuer.createClaims("kim"),
+                new RSAKey.Builder(TokenIssuer.generateKey()).keyID("retired").build());
+        for (int attemptIndex = 0; attemptIndex < 4; attemptIndex++) {
+            assertThatThrownBy(() -> provider.verifyCredential("kim", token)).hasMessageContaining("no matching key");
         }
     }
 

@@ -10,6 +10,7 @@ import io.nyala.coordinator.statement.definition.RoleAuthority;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.text.TextFormat;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.authorization.RoleAttributes;
@@ -51,8 +52,7 @@ public final class RoleStatements {
                 .withAdministrator(catalog.getRole().id(), !catalog.getRole().superuser())
                 .applyTo(role)));
         create.memberOf()
-                .forEach(groupName -> context.addChange(
-                        new Change.SetMembership(resolveGroupId(groupName, context), role.id(), true)));
+                .forEach(groupName -> setMembership(resolveGroupId(groupName, context), role.id(), true, context));
         return CommandResult.ofTag("CREATE ROLE");
     }
 
@@ -102,9 +102,17 @@ public final class RoleStatements {
             ExternalIdentity identity = ExternalIdentity.readFrom(role)
                     .withSetting(name, SettingStatements.joinValues(name, alter.values()));
             if (identity.isExternalUser()) {
+                ExternalIdentity.checkNoMembers(role, catalog.getSnapshot().getRoles());
                 checkNotAdministrator(role);
             }
-            newRole = identity.applyTo(role);
+            // Losing the ADMIN option also fails an open transaction in which the role's creator has granted it.
+            newRole = identity.applyTo(
+                    identity.isExternalUser()
+                                    && !ExternalIdentity.readFrom(role).isExternalUser()
+                            ? RoleAttributes.readFrom(role)
+                                    .withoutAdministrators()
+                                    .applyTo(role)
+                            : role);
         } else if (name != null) {
             String text = SettingStatements.joinValues(name, alter.values());
             newRole =
@@ -129,7 +137,7 @@ public final class RoleStatements {
                 int groupId = resolveGroupId(groupName, context);
                 int memberId = catalog.getRole(memberName).id();
                 if (!grant.isRevoke() || !grant.namesAdminOption()) {
-                    context.addChange(new Change.SetMembership(groupId, memberId, !grant.isRevoke()));
+                    setMembership(groupId, memberId, !grant.isRevoke(), context);
                 }
                 if (grant.isRevoke() || grant.namesAdminOption()) {
                     setAdminOption(groupName, memberId, !grant.isRevoke(), context);
@@ -137,6 +145,15 @@ public final class RoleStatements {
             }
         }
         return CommandResult.ofTag(tag);
+    }
+
+    private static void setMembership(int groupId, int memberId, boolean isMember, StatementContext context) {
+        context.addChange(new Change.SetMembership(groupId, memberId, isMember));
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        Role group = snapshot.findRole(groupId).orElseThrow();
+        if (isMember && ExternalIdentity.readFrom(group).isExternalUser()) {
+            ExternalIdentity.checkNoMembers(group, snapshot.getRoles());
+        }
     }
 
     private static void setAdminOption(
