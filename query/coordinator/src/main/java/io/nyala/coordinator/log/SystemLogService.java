@@ -47,9 +47,13 @@ public final class SystemLogService implements AutoCloseable {
     private final Map<String, LogRecorder> recordersByName = new ConcurrentHashMap<>();
     private final Executor readExecutor = ThreadPools.createOnDemandPool("system-log-read", 1);
 
-    /** Two threads, so that a round that waits for the catalog does not keep records from the disk. */
-    private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().name("system-log").daemon().factory());
+    /** Separate from loadExecutor, so that a round that waits for the catalog does not keep records from the disk. */
+    private final ScheduledExecutorService storeExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("system-log-store").daemon().factory());
+
+    /** One thread, because concurrent first rounds of two logs would both create their schema. */
+    private final ScheduledExecutorService loadExecutor = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("system-log-load").daemon().factory());
 
     /** @param interval the time between two rounds of loading */
     public SystemLogService(SessionServices services, RpcTransport transport, Path directory, Duration interval) {
@@ -73,13 +77,18 @@ public final class SystemLogService implements AutoCloseable {
     public LogRecorder openLog(SystemLog log, int retentionDays) throws IOException {
         LogRecorder recorder = new LogRecorder(log, directory.resolve(log.name()));
         recordersByName.put(log.name(), recorder);
-        scheduleTask(log, interval.dividedBy(WRITES_PER_ROUND), "store", () -> writeSegments(recorder, false));
-        scheduleTask(log, POLL_INTERVAL, "store", () -> {
+        scheduleTask(
+                storeExecutor,
+                log,
+                interval.dividedBy(WRITES_PER_ROUND),
+                "store",
+                () -> writeSegments(recorder, false));
+        scheduleTask(storeExecutor, log, POLL_INTERVAL, "store", () -> {
             if (recorder.isHalfFull()) {
                 writeSegments(recorder, false);
             }
         });
-        scheduleTask(log, interval, "load", () -> {
+        scheduleTask(loadExecutor, log, interval, "load", () -> {
             if (isCollector()) {
                 new LogCollection(log, services, transport).runRound(retentionDays);
             }
@@ -89,7 +98,8 @@ public final class SystemLogService implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        executor.shutdown();
+        storeExecutor.shutdown();
+        loadExecutor.shutdown();
         for (LogRecorder recorder : recordersByName.values()) {
             writeSegments(recorder, true);
         }
@@ -116,7 +126,8 @@ public final class SystemLogService implements AutoCloseable {
     }
 
     /** Logs only the first of consecutive failures as a warning. */
-    private void scheduleTask(SystemLog log, Duration period, String verb, Task task) {
+    private static void scheduleTask(
+            ScheduledExecutorService executor, SystemLog log, Duration period, String verb, Task task) {
         AtomicBoolean isFailing = new AtomicBoolean();
         Runnable guardedTask = () -> {
             try {
