@@ -32,6 +32,9 @@ public final class Cancellation {
     @GuardedBy("this")
     private @Nullable CompletableFuture<?> timer;
 
+    @GuardedBy("this")
+    private long timerStartNanos;
+
     /** Throws if the statement has been cancelled. */
     public synchronized void checkNotCancelled() {
         if (reason != null) {
@@ -64,13 +67,23 @@ public final class Cancellation {
     synchronized void beginStatement(long sessionTimeoutMillis, ResourceGroup group) {
         isRequestActive = true;
         checkNotCancelled();
+        if (timer == null) {
+            timerStartNanos = System.nanoTime();
+            replaceTimeout(sessionTimeoutMillis, group);
+        }
+    }
+
+    /** Replaces the timeout of the current statement. The new one also counts from the statement's beginning. */
+    synchronized void replaceTimeout(long sessionTimeoutMillis, ResourceGroup group) {
+        finishStatement();
         long groupTimeoutMillis = group.getLimit(GroupOption.MAX_STATEMENT_TIME);
         long timeoutMillis =
                 sessionTimeoutMillis > 0 ? Math.min(sessionTimeoutMillis, groupTimeoutMillis) : groupTimeoutMillis;
-        if (timeoutMillis < Long.MAX_VALUE && timer == null) {
+        if (timeoutMillis < Long.MAX_VALUE) {
+            long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timerStartNanos);
             CompletableFuture<Boolean> newTimer = new CompletableFuture<>();
             timer = newTimer;
-            newTimer.completeOnTimeout(true, timeoutMillis, TimeUnit.MILLISECONDS)
+            newTimer.completeOnTimeout(true, timeoutMillis - elapsedMillis, TimeUnit.MILLISECONDS)
                     .thenRun(() -> handleTimeout(
                             newTimer,
                             timeoutMillis == groupTimeoutMillis

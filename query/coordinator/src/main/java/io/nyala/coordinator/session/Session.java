@@ -47,6 +47,9 @@ public final class Session {
     private final PortalRegistry portals = new PortalRegistry();
     private final RequestThrottle throttle = new RequestThrottle(this);
     private ResourceGroup resourceGroup = ResourceGroup.NONE;
+    /** The metadata version from which resourceGroup was resolved, or Long.MAX_VALUE if no later version may replace it. */
+    private long resourceGroupVersion = Long.MAX_VALUE;
+
     private @Nullable Transaction transaction;
     private @Nullable StatementContext uncommittedStatement;
 
@@ -286,10 +289,23 @@ public final class Session {
         isCommitUnreported = false;
         catalogCalls.beginStatement();
         // No limit may keep a superuser from changing that limit.
-        resourceGroup = statement instanceof Statement.ResourceGroupStatement
-                ? ResourceGroup.NONE
-                : ResourceGroup.resolveForRole(services.metadata().getSnapshot(), roleId);
+        boolean isExempt = statement instanceof Statement.ResourceGroupStatement;
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        resourceGroup = isExempt ? ResourceGroup.NONE : ResourceGroup.resolveForRole(snapshot, roleId);
+        resourceGroupVersion = isExempt ? Long.MAX_VALUE : snapshot.getVersion();
         cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
+    }
+
+    /** Applies to the current statement a change of its group that this worker had not received when the statement began. */
+    void refreshResourceGroup(MetadataSnapshot fencedSnapshot) {
+        if (fencedSnapshot.getVersion() > resourceGroupVersion) {
+            resourceGroupVersion = fencedSnapshot.getVersion();
+            ResourceGroup group = ResourceGroup.resolveForRole(fencedSnapshot, roleId);
+            if (!group.equals(resourceGroup)) {
+                resourceGroup = group;
+                cancellation.replaceTimeout(settings.getMillis(Setting.STATEMENT_TIMEOUT), group);
+            }
+        }
     }
 
     /** @param portal null if the statement that has just succeeded cannot be executed again */

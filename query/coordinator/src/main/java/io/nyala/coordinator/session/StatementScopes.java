@@ -66,6 +66,7 @@ public final class StatementScopes {
         MetadataSnapshot fencedSnapshot = session.getCancellation().awaitResult(fence);
         long fenceNanos = System.nanoTime() - waitStartNanos;
         session.getCatalogCalls().recordWait(fenceNanos);
+        session.refreshResourceGroup(Objects.requireNonNullElse(latestSnapshot, fencedSnapshot));
         if (outcome == null || fencedSnapshot != snapshot) {
             snapshot = fencedSnapshot;
             outcome = tryPlanning(snapshot, planner);

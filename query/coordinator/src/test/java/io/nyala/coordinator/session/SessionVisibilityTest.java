@@ -26,6 +26,7 @@ import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.history.QueryHistory;
+import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.type.DataType;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +85,28 @@ class SessionVisibilityTest {
 
         assertThatThrownBy(() -> runScript("DESCRIBE t"))
                 .hasFieldOrPropertyWithValue("sqlState", SqlState.UNDEFINED_TABLE);
+    }
+
+    @Test
+    void appliesAStatementTimeLimitThatOnlyTheFenceKnows() {
+        ResourceGroup group = new ResourceGroup(TABLE_ID, "g", Map.of()).withOption("max_statement_time", "1 ms");
+        fenceResult = answerLater(createSnapshot(
+                2,
+                new Change.CreateObject(group.encodeObject()),
+                new Change.AlterRole(
+                        group.assignToRole(
+                                localSnapshot.findRole(Role.ADMINISTRATOR_ID).orElseThrow()),
+                        localSnapshot.findRole(Role.ADMINISTRATOR_ID).orElseThrow())));
+        Session state = session.getSession();
+        state.beginStatement(state.parseStatements("SELECT 1").getFirst().statement());
+
+        assertThatThrownBy(() -> {
+                    new StatementScopes(new StatementContext(state, "", Parameters.NONE), state, null)
+                            .planFenced(scope -> scope);
+                    state.getCancellation()
+                            .awaitResult(new CompletableFuture<>().completeOnTimeout(0, 10, TimeUnit.SECONDS));
+                })
+                .hasMessageContaining("max_statement_time");
     }
 
     @Test
