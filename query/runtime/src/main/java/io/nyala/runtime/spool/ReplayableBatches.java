@@ -30,7 +30,9 @@ public final class ReplayableBatches implements Iterable<Batch>, AutoCloseable {
     private final long maxBytes;
     private int batchCount;
     private boolean isEnded;
-    private boolean isSpoolDiscarded;
+    /** Why the spool was discarded, or null if it has every batch. */
+    private @Nullable String discardReason;
+
     private @Nullable NyalaException failure;
 
     /**
@@ -73,10 +75,11 @@ public final class ReplayableBatches implements Iterable<Batch>, AutoCloseable {
     }
 
     private Batch replayBatch(int index) {
-        if (isSpoolDiscarded) {
+        if (discardReason != null) {
             throw new NyalaException(
                             SqlState.DISK_FULL,
-                            "the write has failed, and cannot be retried because the spool directory had no space for its rows")
+                            "the write has failed, and cannot be retried because its rows were not kept: "
+                                    + discardReason)
                     .withHint("Repeat the statement, or raise spool-limit.");
         }
         return spool.readBatch(index);
@@ -88,9 +91,8 @@ public final class ReplayableBatches implements Iterable<Batch>, AutoCloseable {
             isEnded = batch.isEmpty();
             if (batch.isPresent() && batch.get().rowCount() > 0) {
                 batchCount++;
-                if (!isSpoolDiscarded && !tryStoreBatch(batch.get())) {
-                    isSpoolDiscarded = true;
-                    spool.close();
+                if (discardReason == null) {
+                    storeBatch(batch.get());
                 }
                 return batch;
             }
@@ -99,15 +101,23 @@ public final class ReplayableBatches implements Iterable<Batch>, AutoCloseable {
     }
 
     /** Leaves half of the directory's limit to results, which cannot do without it. */
-    private boolean tryStoreBatch(Batch batch) {
+    private void storeBatch(Batch batch) {
         try {
             Futures.awaitResult(spool.getWritableFuture());
             spool.broadcastBatch(batch);
-        } catch (NyalaException _) {
-            return false;
+        } catch (NyalaException e) {
+            discardSpool(e.getMessage());
+            return;
         }
         boolean lacksSpace = directory.isHalfFull();
         isEnded = spool.getFileBytes() >= (lacksSpace ? maxBytes / MIN_SIZE_DIVISOR : maxBytes);
-        return isEnded || !lacksSpace;
+        if (lacksSpace && !isEnded) {
+            discardSpool("half of spool-limit was in use");
+        }
+    }
+
+    private void discardSpool(String reason) {
+        discardReason = reason;
+        spool.close();
     }
 }

@@ -52,7 +52,8 @@ class ReplayableBatchesTest {
     void withoutDiskSpaceOnlyARetryFails(@TempDir Path path) {
         try (ReplayableBatches batches = new ReplayableBatches(this::pollBatch, createDirectory(path, 100), 1 << 20)) {
             assertThat(readValues(batches)).isEqualTo(ALL_VALUES);
-            assertThatThrownBy(() -> readValues(batches)).hasMessageContaining("cannot be retried");
+            assertThatThrownBy(() -> readValues(batches))
+                    .hasMessageContainingAll("cannot be retried", "half of spool-limit");
         }
     }
 
