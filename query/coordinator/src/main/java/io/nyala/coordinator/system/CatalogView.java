@@ -147,6 +147,23 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         return group;
     }
 
+    /** Like getAssumableRole, for the new owner of an object in schemaId. Only a superuser may name one without CREATE there. */
+    public Role getNewOwner(String name, int oldOwnerId, int schemaId) {
+        Role owner = getAssumableRole(name);
+        checkAllowed(
+                role.superuser()
+                        || owner.id() == oldOwnerId
+                        || schemaId == Schema.TEMPORARY.id()
+                        || snapshot.hasPrivilege(owner.id(), schemaId, Privilege.CREATE),
+                "permission denied for schema %s: the new owner \"%s\" needs CREATE on it"
+                        .formatted(
+                                snapshot.findSchema(schemaId)
+                                        .orElse(Schema.TEMPORARY)
+                                        .name(),
+                                name));
+        return owner;
+    }
+
     public String getRoleName(int roleId) {
         return snapshot.findRole(roleId).map(Role::name).orElse("unknown (OID=" + roleId + ")");
     }

@@ -92,6 +92,24 @@ class RoleAdministrationTest extends ClientTestBase {
         assertDenied(helpDesk, "CREATE USER @late IN ROLE @analysts");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TABLE item (id int)",
+                "VIEW item AS SELECT 1",
+                "MATERIALIZED VIEW item AS SELECT 1 AS id",
+                "FUNCTION item() RETURNS int RETURN 1"
+            })
+    void newOwnerNeedsCreateOnTheSchema(String definition) throws SQLException {
+        String alter = "ALTER " + definition.substring(0, definition.indexOf("item")) + "item OWNER TO ";
+        runSql(connection, "GRANT ALL ON SCHEMA " + schemaName + " TO @kim; SET ROLE @kim");
+        runSql(connection, "CREATE " + definition);
+        assertDenied(connection, alter + "@analysts");
+        runSql(connection, "RESET ROLE; GRANT CREATE ON SCHEMA " + schemaName + " TO @analysts; SET ROLE @kim");
+        runSql(connection, alter + "@analysts; RESET ROLE");
+        runSql(connection, alter + "@payroll");
+    }
+
     @Test
     void expiredPasswordPermitsNoLoginAndEndsNoSession() throws SQLException {
         try (Connection kim = logIn("kim")) {

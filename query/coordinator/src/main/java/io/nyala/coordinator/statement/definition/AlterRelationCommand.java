@@ -75,7 +75,9 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
             }
             case AlterAction.SetOwner owner ->
                 context.addChange(new Change.SetOwner(
-                        id, catalog.getAssumableRole(owner.roleName()).id()));
+                        id,
+                        catalog.getNewOwner(owner.roleName(), relation.getOwnerId(), relation.getSchemaId())
+                                .id()));
             case AlterAction.EnableRowSecurity enable ->
                 setRowSecurity(
                         context,

@@ -168,8 +168,10 @@ public record FunctionCommand(Routine statement) implements Command {
     private static void setOwner(StatementContext context, Routine.SetFunctionOwner alter) {
         CatalogObject function = findOwnFunction(context, alter.name(), alter.parameters(), false)
                 .orElseThrow();
-        int ownerId =
-                context.getScope().catalog().getAssumableRole(alter.roleName()).id();
+        int ownerId = context.getScope()
+                .catalog()
+                .getNewOwner(alter.roleName(), function.ownerId(), function.parentId())
+                .id();
         context.addChange(new Change.ReplaceObject(new CatalogObject(
                 function.id(),
                 function.kind(),
