@@ -188,6 +188,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Three batches of new queries](unseen-queries.md)
 - [Scale 10 on 250 machines](fleet-at-scale-10.md)
 - [The peak rate and the live mix on 250 machines](fleet-peak-rate.md)
+- [The figures of release 0.5 on 250 machines](fleet-release-0.5.md)
+- [What release 0.5 costs a user of none of its features](cost-of-release-0.5.md)
 - [Queries written after tuning](unseen-queries-after-tuning.md)
 
 ## Testing
