@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "import",
-        description = "Measures the processor time of IMPORT FILES on one worker, for files of 11 columns from DuckDB.",
+        description = "Measures the processor time of IMPORT FILES on one worker, for files from DuckDB.",
         showDefaultValues = true)
 public final class ImportCommand implements Callable<Integer> {
     private static final String SELECT_CLAUSE = """
@@ -27,6 +27,8 @@ public final class ImportCommand implements Callable<Integer> {
                 (hash(id, 9) % 10000000 / 100)::decimal(12, 2) AS price, CASE WHEN hash(id, 10) % 4 > 0 THEN md5(id::text) END AS note
             """;
     private static final String CHECK_QUERY = "SELECT count(note), sum(price), max(tracking_number) FROM ";
+    private static final String NUMBERS_SELECT_CLAUSE = "SELECT id, random() AS m1, random() AS m2, random() AS m3";
+    private static final String NUMBERS_CHECK_QUERY = "SELECT sum(id), count(*) FILTER (WHERE m1 + m2 < m3) FROM ";
 
     /** An import reads a source twice if it has changed within this time. */
     private static final Duration SETTLE_TIME = Duration.ofMillis(2100);
@@ -49,6 +51,9 @@ public final class ImportCommand implements Callable<Integer> {
     @Option(names = "--rounds")
     private int roundCount = 3;
 
+    @Option(names = "--numbers", description = "Writes an id and three random doubles instead of 11 mixed columns.")
+    private boolean hasOnlyNumbers;
+
     @Override
     public Integer call() throws Exception {
         Path root = Files.createDirectories(directory.toAbsolutePath());
@@ -66,9 +71,10 @@ public final class ImportCommand implements Callable<Integer> {
             for (String codec : codecs) {
                 Path samplePath = root.resolve(codec + ".parquet");
                 generator.execute("COPY (%s FROM range(%d) AS ids (id)) TO '%s' (COMPRESSION %s)"
-                        .formatted(SELECT_CLAUSE, rowCount, samplePath, codec));
+                        .formatted(
+                                hasOnlyNumbers ? NUMBERS_SELECT_CLAUSE : SELECT_CLAUSE, rowCount, samplePath, codec));
                 List<String> expectedValues = TimedResult.runQuery(
-                                duckDb, CHECK_QUERY + "'%s', range(%d)".formatted(samplePath, fileCount))
+                                duckDb, getCheckQuery() + "'%s', range(%d)".formatted(samplePath, fileCount))
                         .values();
                 for (String mode : List.of("", "MOVE")) {
                     List<Long> rates = new ArrayList<>();
@@ -82,6 +88,10 @@ public final class ImportCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    private String getCheckQuery() {
+        return hasOnlyNumbers ? NUMBERS_CHECK_QUERY : CHECK_QUERY;
     }
 
     /** Returns the imported bytes per second of the worker's processor time. */
@@ -100,7 +110,7 @@ public final class ImportCommand implements Callable<Integer> {
             double initialCpuSeconds = worker.getCpuSeconds();
             statement.execute("CREATE TABLE shipments FROM FILES 'shipments' " + mode);
             double cpuSeconds = worker.getCpuSeconds() - initialCpuSeconds;
-            TimedResult.runQuery(connection, CHECK_QUERY + "shipments").checkValues(expectedValues);
+            TimedResult.runQuery(connection, getCheckQuery() + "shipments").checkValues(expectedValues);
             statement.execute("DROP TABLE shipments");
             FileTrees.deleteTree(tree);
             return (double) (fileCount * Files.size(samplePath)) / cpuSeconds;

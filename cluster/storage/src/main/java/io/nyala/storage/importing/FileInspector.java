@@ -21,6 +21,7 @@ import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.BoundsVerifier;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.storage.layout.WriteLayout;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.Extremes;
@@ -48,6 +49,7 @@ final class FileInspector {
             List<String> warnings,
             FileOrigin origin) {}
 
+    /** The arrays of its arguments are reused after the call. */
     private interface VectorConsumer {
         /**
          * @param values at least those values of vector that no earlier vector of the chunk had
@@ -60,6 +62,7 @@ final class FileInspector {
     private final ParquetFooter footer;
     private final int featureLevel;
     private final Map<Column, Object> keyValues = new HashMap<>();
+    private final ArrayPool pool = new ArrayPool();
 
     private FileInspector(ParquetInput input, int featureLevel) {
         this.featureLevel = featureLevel;
@@ -130,6 +133,7 @@ final class FileInspector {
         } catch (NyalaException e) {
             throw e.withHint(REWRITE_HINT);
         }
+        reader.setArrayPool(pool);
         for (RowGroup rowGroup : footer.rowGroups()) {
             BoundsVerifier verifier = new BoundsVerifier(reader, column.type(), input, rowGroup);
             BatchFileReader batches = new BatchFileReader(input, List.of(rowGroup), List.of(reader));
@@ -154,6 +158,7 @@ final class FileInspector {
                             .withHint(REWRITE_HINT);
                 }
                 consumer.acceptVector(vector, values, extremes);
+                pool.recycleArrays();
             }
         }
     }
