@@ -11,6 +11,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.manifest.ExternalSource;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.ParquetFooter;
@@ -33,6 +34,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,7 +84,7 @@ public final class ParquetTree implements TableSource {
                 .toList();
     }
 
-    /** New files may add columns, and widen their types. */
+    /** New files may add columns, widen their types, and replace the columns that had no type. */
     @Override
     public Shape describeShape(@Nullable TableMetadata table) {
         if (table == null) {
@@ -101,6 +103,18 @@ public final class ParquetTree implements TableSource {
                     .columns();
             Map<Column, Integer> indexes =
                     ColumnMatcher.matchNames(inferred.stream().map(Column::name).toList(), columns);
+            for (Map.Entry<Column, Integer> match : new LinkedHashMap<>(indexes).entrySet()) {
+                Column column = match.getKey();
+                DataType newType = inferred.get(match.getValue()).type();
+                if (!newType.equals(column.type()) && isUntyped(table, column)) {
+                    columns.remove(column);
+                    indexes.remove(column);
+                    context.warningSink()
+                            .accept(
+                                    "column \"%s\" had no values, so it is replaced by a last column of type %s, without its grants"
+                                            .formatted(column.name(), newType));
+                }
+            }
             indexes.forEach((column, index) -> {
                 DataType type = ColumnChanges.widenType(
                         column.type(), inferred.get(index).type());
@@ -148,6 +162,25 @@ public final class ParquetTree implements TableSource {
                             }
                         })),
                 ByteString.EMPTY);
+    }
+
+    /** Whether column is text only because each remaining file of table lacks it or has Parquet's null type. */
+    private boolean isUntyped(TableMetadata table, Column column) {
+        // The statistics are estimates. They only avoid reading the footers for a column that has values.
+        ColumnStatistics statistics = table.getStatistics().columnsById().get(column.id());
+        if (!column.type().equals(DataType.TEXT)
+                || table.getPartitionKey().contains(column)
+                || (statistics != null && statistics.nullFraction() < 1)) {
+            return false;
+        }
+        List<ObjectInfo> remainingObjects = table.streamFiles()
+                .map(file -> objectsByKey.get(getKey(file)))
+                .filter(Objects::nonNull)
+                .toList();
+        return readSchemas(remainingObjects).values().stream()
+                .map(schema -> ColumnMatcher.matchColumns(schema, table.getColumns(), ANY_COLUMNS)
+                        .get(column))
+                .allMatch(stored -> stored == null || stored.isAlwaysNull());
     }
 
     private List<String> listDirectoryNames(Collection<ObjectInfo> objects) {

@@ -51,15 +51,19 @@ public final class SourceStatistics {
                             .map(reader::getBounds)
                             .reduce(ValueBounds::mergeBounds)
                             .orElse(ValueBounds.ONLY_NULL),
-                    stored instanceof FileColumn.Leaf leaf
-                            ? footer.rowGroups().stream()
-                                    .mapToLong(rowGroup -> Math.max(
-                                            0,
-                                            rowGroup.chunks()
-                                                    .get(leaf.chunkIndex())
-                                                    .nullCount()))
-                                    .sum()
-                            : 0);
+                    countNulls(footer, stored));
+        }
+
+        private static long countNulls(ParquetFooter footer, FileColumn.Supported stored) {
+            if (stored.isAlwaysNull()) {
+                return footer.getRowCount();
+            }
+            return stored instanceof FileColumn.Leaf leaf
+                    ? footer.rowGroups().stream()
+                            .mapToLong(rowGroup -> Math.max(
+                                    0, rowGroup.chunks().get(leaf.chunkIndex()).nullCount()))
+                            .sum()
+                    : 0;
         }
     }
 

@@ -88,15 +88,35 @@ class ParquetTreeTest extends LakeTestBase {
     }
 
     @Test
-    @KnownBug(id = "lake-486", failure = "the refresh after the first values")
     void columnWithoutATypeTakesThatOfItsFirstValues() throws Exception {
         Files.copy(Path.of("src/test/resources/null-column.parquet"), directory.resolve("a.parquet"));
         execute(formatCreate("e"));
         writeParquet(directory.resolve("b.parquet"), "SELECT 2 AS id, 5 AS weight");
-        assertThat(catchThrowable(() -> execute("REFRESH TABLE e")))
-                .as("the refresh after the first values")
-                .isNull();
-        assertThat(queryRows("SELECT sum(weight) FROM e")).containsExactly("5");
+        assertThat(execute("REFRESH TABLE e")).singleElement().asString().contains("\"weight\"", "integer");
+        assertThat(queryRows("SELECT sum(weight), count(weight), count(*) FROM e"))
+                .containsExactly("5|1|2");
+        assertThat(execute("REFRESH TABLE e")).isEmpty();
+    }
+
+    @Test
+    void columnWithoutATypeTakesThatOfAnOverwrittenFile() throws Exception {
+        Path file = Files.copy(Path.of("src/test/resources/null-column.parquet"), directory.resolve("a.parquet"));
+        execute(formatCreate("e"));
+        Files.delete(file);
+        writeParquet(file, "SELECT 2 AS id, 5 AS weight");
+        execute("REFRESH TABLE e");
+        assertThat(queryRows("SELECT id, weight + 1 FROM e")).containsExactly("2|6");
+    }
+
+    @Test
+    void textColumnWithValuesIsNotReplaced() throws Exception {
+        Files.copy(Path.of("src/test/resources/null-column.parquet"), directory.resolve("a.parquet"));
+        execute(formatCreate("e"));
+        writeParquet(directory.resolve("b.parquet"), "SELECT 2 AS id, 'heavy' AS weight");
+        execute("REFRESH TABLE e");
+        writeParquet(directory.resolve("c.parquet"), "SELECT 3 AS id, 5 AS weight");
+        assertThat(catchThrowable(() -> execute("REFRESH TABLE e"))).hasMessageContaining("c.parquet");
+        assertThat(queryRows("SELECT max(weight) FROM e")).containsExactly("heavy");
     }
 
     @Test
