@@ -12,6 +12,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,7 @@ public final class StorageDirectories implements AutoCloseable {
     private final MountFinder mountFinder;
     private final Map<Path, Path> mountPointsByPath = new ConcurrentHashMap<>();
     private final Map<Path, FileChannel> lockFilesByPath = new ConcurrentHashMap<>();
+    private final Map<Object, Path> lockedPathsByFileKey = new ConcurrentHashMap<>();
 
     /** @param paths may include dataDirectory, which the caller has locked */
     public StorageDirectories(Path dataDirectory, List<Path> paths, ClusterIdentity clusterIdentity)
@@ -51,6 +53,7 @@ public final class StorageDirectories implements AutoCloseable {
                 paths.stream().map(path -> path.toAbsolutePath().normalize()).toList();
         this.clusterIdentity = clusterIdentity;
         this.mountFinder = mountFinder;
+        lockedPathsByFileKey.put(readFileKey(dataDirectory), this.dataDirectory);
         checkNoReplicaIsOmitted();
         loadMountPoints();
     }
@@ -135,14 +138,24 @@ public final class StorageDirectories implements AutoCloseable {
 
     private void unlockDirectory(Path path) throws IOException {
         FileChannel lockFile = lockFilesByPath.remove(path);
-        if (lockFile != null) {
-            lockFile.close();
+        try {
+            if (lockFile != null) {
+                lockFile.close();
+            }
+        } finally {
+            lockedPathsByFileKey.values().remove(path);
         }
     }
 
-    /** The lock file of a replaced disk is a new one. */
+    /**
+     * The lock file of a replaced disk is a new one. No lock file is opened twice, since closing any channel of a file releases
+     * this process's lock on it.
+     */
     private void lockDirectory(Path path) throws IOException {
         unlockDirectory(path);
+        if (lockedPathsByFileKey.putIfAbsent(readFileKey(path), path) != null) {
+            throw new IOException(path + " is a link to another directory of this worker");
+        }
         FileChannel lockFile =
                 FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         lockFilesByPath.put(path, lockFile);
@@ -151,8 +164,12 @@ public final class StorageDirectories implements AutoCloseable {
                 throw new IOException(path + " is in use by another process");
             }
         } catch (OverlappingFileLockException e) {
-            throw new IOException(path + " is a link to another directory of this worker", e);
+            throw new IOException(path + " shares its lock file with another directory of this worker", e);
         }
+    }
+
+    private static Object readFileKey(Path directory) throws IOException {
+        return Files.readAttributes(directory, BasicFileAttributes.class).fileKey();
     }
 
     /** Returns the highest directory above directory that is on the same device. */

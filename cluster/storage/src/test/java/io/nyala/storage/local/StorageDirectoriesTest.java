@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class StorageDirectoriesTest {
@@ -68,6 +70,25 @@ class StorageDirectoriesTest {
                 .singleElement()
                 .asString()
                 .contains("another directory of this worker");
+    }
+
+    /** Closing any descriptor of a file releases the locks of its process on that file, which only the kernel's list shows. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void probesOfASecondPathDoNotReleaseTheLock(@TempDir Path root) throws IOException {
+        Path disk = Files.createDirectory(root.resolve("disk"));
+        Path link = Files.createSymbolicLink(root.resolve("link"), disk);
+        try (StorageDirectories directories = new StorageDirectories(root, List.of(disk, link), clusterIdentity)) {
+            directories.prepareDirectory(disk);
+            String lockPattern = ".* %d \\S+:%s .*"
+                    .formatted(ProcessHandle.current().pid(), Files.getAttribute(disk.resolve("lock"), "unix:ino"));
+            for (int probeIndex = 0; probeIndex < 2; probeIndex++) {
+                assertThatThrownBy(() -> directories.prepareDirectory(link)).hasMessageContaining("another directory");
+                assertThat(Files.readAllLines(Path.of("/proc/locks")))
+                        .as("the locks after probe %d", probeIndex)
+                        .anyMatch(line -> line.matches(lockPattern));
+            }
+        }
     }
 
     @Test
