@@ -47,8 +47,8 @@ record FileSystemStore(List<ObjectUrl> allowedUrls) implements ObjectStore {
                             @Override
                             public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
                                     throws IOException {
-                                describeFile(new ObjectUrl("", path.toString().substring(1)), attributes)
-                                        .ifPresent(objects::add);
+                                String key = SourceTree.formatPath(path).substring(1);
+                                describeFile(new ObjectUrl("", key), attributes).ifPresent(objects::add);
                                 return objects.size() > SourceTree.MAX_FILE_COUNT
                                         ? FileVisitResult.TERMINATE
                                         : FileVisitResult.CONTINUE;

@@ -159,7 +159,7 @@ public final class ImportServer {
             }
 
             Function<Path, String> pathFormatter =
-                    file -> Path.of(relativePath).resolve(root.relativize(file)).toString();
+                    file -> SourceTree.formatPath(Path.of(relativePath).resolve(root.relativize(file)));
             SourceTree.Listing listing = Futures.awaitResult(CompletableFuture.supplyAsync(
                     () -> listTree(root, request.getSkipsHiddenFiles(), pathFormatter), fileExecutor));
             Set<String> excludedPaths = Set.copyOf(request.getExcludedPathsList());

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.storage.proto.CommitMarker;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Lists the data files of a directory tree, or a single file. */
 public final class SourceTree {
     public static final int MAX_FILE_COUNT = 1_000_000;
+
+    private static final Charset NATIVE_CHARSET = Charset.forName(System.getProperty("sun.jnu.encoding"));
 
     /** What Hadoop, Hive, Spark, Dask, macOS, Windows and MovedSources leave beside data files. */
     private static final Pattern MARKER_NAME =
@@ -152,6 +155,20 @@ public final class SourceTree {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "the tree has more than " + MAX_FILE_COUNT + " files");
         }
+    }
+
+    /** Returns a string that names path. Path.toString alone replaces the bytes that it cannot decode, and then names another file. */
+    public static String formatPath(Path path) {
+        String text = path.toString();
+        if (text.indexOf('\uFFFD') >= 0
+                && !(NATIVE_CHARSET.newEncoder().canEncode(text)
+                        && Path.of(text).equals(path))) {
+            throw new NyalaException(
+                            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                            "file name \"%s\" is not valid %s".formatted(text, NATIVE_CHARSET))
+                    .withHint("Rename the file or its directory.");
+        }
+        return text;
     }
 
     static NyalaException createSkippableFileError(Path relativePath, String reason, String remedy) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,13 @@ class ImportFilesTest extends ClientTestBase {
                         "4|null|2026-01-03|x");
         assertThat(query("SELECT replica_count FROM system.files WHERE schema_name = '" + schemaName + "'"))
                 .containsExactly("3", "3", "3");
+    }
+
+    @Test
+    void refusesAFileNameThatIsNotUtf8() throws Exception {
+        Path source = writeFile(getPath(0, "t/0.parquet"), "id,note", ID_AND_NOTE, createRow(1L, "one"));
+        Files.copy(source, Path.of(URI.create(source.getParent().toUri() + "m%FCnchen.parquet")));
+        assertImportFails("t", "22021").hasMessageContaining("nchen.parquet");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -117,6 +118,20 @@ class ParquetTreeTest extends LakeTestBase {
         writeParquet(directory.resolve("c.parquet"), "SELECT 3 AS id, 5 AS weight");
         assertThat(catchThrowable(() -> execute("REFRESH TABLE e"))).hasMessageContaining("c.parquet");
         assertThat(queryRows("SELECT max(weight) FROM e")).containsExactly("heavy");
+    }
+
+    /** Only a URI gives a Path bytes that its string form cannot express. */
+    @Test
+    void refreshRefusesAFileNameThatIsNotUtf8() throws Exception {
+        writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS id");
+        execute(formatCreate("e"));
+        Path latin1Path = Path.of(URI.create(directory.toUri() + "m%FCnchen.parquet"));
+        Files.copy(directory.resolve("a.parquet"), latin1Path);
+        assertFails("REFRESH TABLE e", "22021");
+
+        Files.move(latin1Path, Path.of(URI.create(directory.toUri() + "m%C3%BCnchen.parquet")));
+        execute("REFRESH TABLE e");
+        assertThat(queryRows("SELECT sum(id) FROM e")).containsExactly("2");
     }
 
     @Test
