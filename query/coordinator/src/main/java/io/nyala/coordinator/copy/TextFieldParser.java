@@ -12,6 +12,9 @@ import java.util.List;
  * differs from NULL, quotes may start inside a field, and text has its own escapes. Fields are unescaped in place.
  */
 final class TextFieldParser implements FieldParser {
+    private static final int MAX_QUOTED_BYTES = 4096;
+
+    private final byte[] unquotedBytes = new byte[MAX_QUOTED_BYTES + Long.BYTES];
     private final List<String> columnNames;
     private final boolean isCsv;
     private final byte delimiter;
@@ -59,6 +62,9 @@ final class TextFieldParser implements FieldParser {
 
     private void parseField(int columnIndex, BytesVectorBuilder field) {
         int start = offset;
+        if (isCsv && start < rowEnd && bytes[start] == quote && !isNullForced[columnIndex] && tryAppendQuoted(field)) {
+            return;
+        }
         int end = skipOrdinaryBytes(start);
         while (end < rowEnd && bytes[end] != delimiter && bytes[end] != quote) {
             end++;
@@ -82,6 +88,37 @@ final class TextFieldParser implements FieldParser {
         } else {
             field.appendBytes(bytes, start, end - start);
         }
+    }
+
+    /**
+     * Appends a CSV field that starts with a quote at offset, 8 bytes at a time. Returns false, and changes neither offset
+     * nor field, unless the field ends with its closing quote, fits unquotedBytes, and has no escapes but doubled quotes.
+     */
+    private boolean tryAppendQuoted(BytesVectorBuilder field) {
+        int index = offset + 1;
+        int length = 0;
+        int indexLimit = Math.min(Math.min(rowEnd, index + MAX_QUOTED_BYTES), bytes.length - Long.BYTES);
+        while (escape == quote && index < indexLimit) {
+            long word = LittleEndian.getLong(bytes, index);
+            LittleEndian.putLong(unquotedBytes, length, word);
+            int ordinaryCount = Long.numberOfTrailingZeros(TextRowSplitter.markBytes(word, quote)) / Byte.SIZE;
+            index += ordinaryCount;
+            length += ordinaryCount;
+            if (ordinaryCount == Long.BYTES || index >= rowEnd) {
+                continue;
+            }
+            index++;
+            if (index == rowEnd || bytes[index] == delimiter) {
+                offset = index;
+                field.appendBytes(unquotedBytes, 0, length);
+                return true;
+            } else if (bytes[index] != quote) {
+                return false;
+            }
+            index++;
+            length++;
+        }
+        return false;
     }
 
     /** Returns an index up to rowEnd, with no delimiter or quote between start and it. Tests 8 bytes at a time. */

@@ -85,7 +85,23 @@ final class TextRowSplitter implements RowSplitter {
             byte[] bytes = input.bytes;
             int start = input.position;
             for (int index = start + length; index < input.limit; index++) {
-                index = isEscaped ? index : skipOrdinaryBytes(bytes, index, input.limit);
+                if (isCsv && escape == quote) {
+                    // Only the parity of the quotes matters, so words without a line break need no branch for each.
+                    int quoteCount = 0;
+                    for (; index + Long.BYTES < input.limit; index += Long.BYTES) {
+                        long word = LittleEndian.getLong(bytes, index);
+                        long lineBreaks = markBytes(word, '\n') | markBytes(word, '\r');
+                        long earlierBits = (lineBreaks - 1) & ~lineBreaks;
+                        quoteCount += Long.bitCount(markAllBytes(word, quote) & earlierBits);
+                        if (lineBreaks != 0) {
+                            index += Long.numberOfTrailingZeros(lineBreaks) / Byte.SIZE;
+                            break;
+                        }
+                    }
+                    isQuoted ^= quoteCount % 2 != 0;
+                } else if (!isEscaped) {
+                    index = skipOrdinaryBytes(bytes, index, input.limit);
+                }
                 byte character = bytes[index];
                 if (character == '\n' || character == '\r') {
                     if (!isQuoted && !isEscaped) {
@@ -121,6 +137,12 @@ final class TextRowSplitter implements RowSplitter {
             }
         }
         return index;
+    }
+
+    /** Sets the high bit of exactly those bytes of word that equal character, which is ASCII. */
+    private static long markAllBytes(long word, int character) {
+        long difference = word ^ (LOW_BITS * character);
+        return ~(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference) & HIGH_BITS;
     }
 
     /** Sets the high bit of the lowest byte of word that equals character, and of no lower byte. */

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,38 @@ class RowSplitterTest {
     }
 
     @Test
+    void splitsAndParsesRandomQuotedFields() throws IOException {
+        SplittableRandom random = new SplittableRandom(581);
+        List<String> columnNames = List.of("first", "second");
+        CopyOptions options = CopyOptions.parseOptions(Map.of("format", "csv"), true, columnNames);
+        StringBuilder text = new StringBuilder();
+        List<SplitRow> expectedRows = new ArrayList<>();
+        long lineNumber = 1;
+        for (int rowIndex = 0; rowIndex < 3000; rowIndex++) {
+            List<String> values = List.of(createText(random), createText(random));
+            String suffix = random.nextInt(4) == 0 ? "x" : "";
+            String row = quoteField(values.getFirst()) + suffix + "," + quoteField(values.getLast());
+            BytesVectorBuilder[] fields = {
+                new BytesVectorBuilder(DataType.TEXT, 1), new BytesVectorBuilder(DataType.TEXT, 1)
+            };
+            // The bytes after the row belong to other rows.
+            byte[] bytes = (row + createText(random)).getBytes(UTF_8);
+            int length = row.getBytes(UTF_8).length;
+
+            new TextFieldParser(options, columnNames).parseFields(bytes, 0, length, fields);
+
+            assertThat(fields[0].build().getValue(DataType.TEXT, 0)).isEqualTo(values.getFirst() + suffix);
+            assertThat(fields[1].build().getValue(DataType.TEXT, 0)).isEqualTo(values.getLast());
+            text.append(row).append('\n');
+            expectedRows.add(new SplitRow(length, lineNumber));
+            lineNumber += 1 + row.chars().filter(character -> character == '\n').count();
+        }
+
+        assertThat(splitRows(text.toString().getBytes(UTF_8), input -> new TextRowSplitter(input, options)))
+                .isEqualTo(expectedRows);
+    }
+
+    @Test
     void resumesTheBinaryHeaderAndBinaryRows() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         DataOutputStream output = new DataOutputStream(bytes);
@@ -74,6 +107,19 @@ class RowSplitterTest {
 
         assertThat(splitRows(bytes.toByteArray(), input -> new BinaryRowSplitter(input, 1)))
                 .isEqualTo(expectedRows);
+    }
+
+    /** In a search of 8 bytes at a time, the characters after the quote and the line breaks are the likely false matches. */
+    private static String createText(SplittableRandom random) {
+        String characters = "\"\"#,\n\r\u000b\u00a2abc";
+        StringBuilder text = new StringBuilder();
+        random.ints(random.nextInt(random.nextInt(100) == 0 ? 9000 : 30), 0, characters.length())
+                .forEach(index -> text.append(characters.charAt(index)));
+        return text.toString();
+    }
+
+    private static String quoteField(String value) {
+        return '"' + value.replace("\"", "\"\"") + '"';
     }
 
     /** The spool receives one more chunk each time that the splitter has run out of input. */
