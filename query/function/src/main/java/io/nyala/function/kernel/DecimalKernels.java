@@ -31,7 +31,7 @@ public final class DecimalKernels {
         RowFunction boxedFunction =
                 row -> Decimals.fitValue(operator.applyBoxed(row.getNumeric(0), row.getNumeric(1)), type);
         if (!type.isFixedNumeric()) {
-            return UnboxedDecimalKernels.bindOperation(
+            ScalarKernel generalKernel = UnboxedDecimalKernels.bindOperation(
                     site,
                     switch (operator) {
                         case ADD -> Decimal128::tryAdd;
@@ -39,6 +39,14 @@ public final class DecimalKernels {
                         case MULTIPLY -> Decimal128::tryMultiply;
                     },
                     boxedFunction);
+            return UnboxedDecimalKernels.addNarrowPath(
+                    site,
+                    (left, right, _) -> switch (operator) {
+                        case ADD -> left.addValues(right, 1);
+                        case SUBTRACT -> left.addValues(right, -1);
+                        case MULTIPLY -> left.multiplyValues(right);
+                    },
+                    generalKernel);
         }
         ScalarKernel boxedKernel = new RowKernel(site, true, boxedFunction);
         return (arguments, rowCount) -> {
@@ -70,7 +78,7 @@ public final class DecimalKernels {
 
     /** Rounds each quotient to roundedScale unless that is negative. */
     public static ScalarKernel bindDivision(CallSite site, int roundedScale, RoundingMode mode) {
-        return UnboxedDecimalKernels.bindOperation(
+        ScalarKernel generalKernel = UnboxedDecimalKernels.bindOperation(
                 site,
                 roundedScale < 0
                         ? Decimal128::tryDivide
@@ -81,6 +89,12 @@ public final class DecimalKernels {
                             Decimals.normalizeValue(DecimalDivision.divideValues(row.getNumeric(0), row.getNumeric(1)));
                     return roundedScale < 0 ? quotient : quotient.setScale(roundedScale, mode);
                 });
+        return roundedScale < 0
+                ? generalKernel
+                : UnboxedDecimalKernels.addNarrowPath(
+                        site,
+                        (dividends, divisors, nulls) -> dividends.roundQuotients(divisors, nulls, roundedScale, mode),
+                        generalKernel);
     }
 
     /** If the result is fixed-scale, the operands have its type. */

@@ -94,7 +94,7 @@ public final class StringKernels {
             for (FlatVector argument : arguments) {
                 BytesVector bytes = (BytesVector) argument;
                 int length = bytes.isNull(row) ? 0 : bytes.lengths()[row];
-                System.arraycopy(bytes.data(), bytes.starts()[row], data, end, length);
+                Utf8.copyWithPadding(bytes.data(), bytes.starts()[row], data, end, length);
                 end += length;
             }
         }

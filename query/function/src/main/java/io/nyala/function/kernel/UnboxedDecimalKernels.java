@@ -4,6 +4,7 @@ import io.nyala.function.EvaluationBudget;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.ApproximateMath;
 import io.nyala.function.number.Decimal128;
+import io.nyala.function.number.NarrowDecimals;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
@@ -21,7 +22,34 @@ public final class UnboxedDecimalKernels {
         boolean tryApply(Decimal128 first, Decimal128 second);
     }
 
+    @FunctionalInterface
+    interface NarrowOperation {
+        /** Returns null if a result cannot be computed in a long. nulls marks the rows in which an operand is NULL. */
+        @Nullable
+        NarrowDecimals tryApply(NarrowDecimals first, NarrowDecimals second, boolean @Nullable [] nulls);
+    }
+
     private UnboxedDecimalKernels() {}
+
+    /** Returns a kernel of two numerics that applies operation to the batches that allow it, and generalKernel to the others. */
+    static ScalarKernel addNarrowPath(CallSite site, NarrowOperation operation, ScalarKernel generalKernel) {
+        return (arguments, rowCount) -> {
+            NarrowDecimals first =
+                    NarrowDecimals.findValues(arguments[0], site.getType(0).scale(), rowCount);
+            NarrowDecimals second = first == null
+                    ? null
+                    : NarrowDecimals.findValues(arguments[1], site.getType(1).scale(), rowCount);
+            if (first == null || second == null) {
+                return generalKernel.evaluateRows(arguments, rowCount);
+            }
+            boolean[] nulls = Vectors.mergeNulls(arguments, rowCount);
+            NarrowDecimals results = operation.tryApply(first, second, nulls);
+            FlatVector vector = results == null
+                    ? null
+                    : convertToUnconstrained(results.toVector(nulls), results.getScale(), rowCount);
+            return vector != null ? vector : generalKernel.evaluateRows(arguments, rowCount);
+        };
+    }
 
     /**
      * Binds a strict function of one or two numerics or integers that returns an unconstrained numeric.
@@ -94,6 +122,10 @@ public final class UnboxedDecimalKernels {
 
     /** Returns the unscaled values of input when rounded to scale, or null if one may exceed 64 bits. */
     public static @Nullable LongVector roundToLongs(FlatVector input, int scale, int rowCount) {
+        NarrowDecimals narrowValues = NarrowDecimals.findValues(input, 0, rowCount);
+        if (narrowValues != null && narrowValues.getScale() == scale) {
+            return narrowValues.toVector(input.nulls());
+        }
         UnboxedDecimals decimals = unboxValues(input, 0, rowCount);
         if (decimals == null) {
             return null;

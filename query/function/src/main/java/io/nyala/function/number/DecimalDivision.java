@@ -38,22 +38,31 @@ public final class DecimalDivision {
         if (!hasFewDigits(dividend, dividendShift) || !hasFewDigits(divisor, divisorShift) || divisor.low == 0) {
             return dividend.tryDivide(divisor) && dividend.tryRound(scale, mode);
         }
-        boolean isNegative = (dividend.low ^ divisor.low) < 0;
-        long denominator = Math.abs(divisor.low) * Decimals.getPowerOfTen(divisorShift);
-        long offset = mode == RoundingMode.HALF_UP
-                ? denominator / 2
-                : mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING) ? denominator - 1 : 0;
-        long magnitude = (Math.abs(dividend.low) * Decimals.getPowerOfTen(dividendShift) + offset) / denominator;
-        long quotient = isNegative ? -magnitude : magnitude;
+        long quotient = divideLongs(
+                dividend.low * Decimals.getPowerOfTen(dividendShift),
+                divisor.low * Decimals.getPowerOfTen(divisorShift),
+                mode);
         return dividend.tryAssign(quotient >> 63, quotient, scale);
     }
 
+    /** Both operands have few digits, and divisor is not zero. mode is HALF_UP, DOWN, FLOOR or CEILING. */
+    static long divideLongs(long dividend, long divisor, RoundingMode mode) {
+        boolean isNegative = (dividend ^ divisor) < 0;
+        long denominator = Math.abs(divisor);
+        long offset = mode == RoundingMode.HALF_UP
+                ? denominator / 2
+                : mode == (isNegative ? RoundingMode.FLOOR : RoundingMode.CEILING) ? denominator - 1 : 0;
+        long magnitude = (Math.abs(dividend) + offset) / denominator;
+        return isNegative ? -magnitude : magnitude;
+    }
+
     private static boolean hasFewDigits(Decimal128 value, int addedDigitCount) {
+        return value.isNarrow() && hasFewDigits(value.low, addedDigitCount);
+    }
+
+    static boolean hasFewDigits(long value, int addedDigitCount) {
         long limit = Decimals.getPowerOfTen(Math.max(0, Decimals.MIN_SIGNIFICANT_DIGITS - addedDigitCount));
-        return addedDigitCount < Decimals.MIN_SIGNIFICANT_DIGITS
-                && value.isNarrow()
-                && value.low < limit
-                && value.low > -limit;
+        return addedDigitCount < Decimals.MIN_SIGNIFICANT_DIGITS && value < limit && value > -limit;
     }
 
     static BigDecimal divideBoxed(BigDecimal dividend, BigDecimal divisor) {

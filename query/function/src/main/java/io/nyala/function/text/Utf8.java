@@ -126,6 +126,21 @@ public final class Utf8 {
         return -1;
     }
 
+    /** Faster than System.arraycopy for short ranges. It may overwrite up to 16 bytes of target after the copy. */
+    public static void copyWithPadding(byte[] source, int start, byte[] target, int targetStart, int length) {
+        int paddedLength = 2 * Long.BYTES;
+        if (length <= paddedLength
+                && start <= source.length - paddedLength
+                && targetStart <= target.length - paddedLength) {
+            WORDS.set(target, targetStart, (long) WORDS.get(source, start));
+            WORDS.set(target, targetStart + Long.BYTES, (long) WORDS.get(source, start + Long.BYTES));
+        } else if (length == 1) {
+            target[targetStart] = source[start];
+        } else {
+            System.arraycopy(source, start, target, targetStart, length);
+        }
+    }
+
     /** Faster than Arrays.equals for short ranges. */
     public static boolean areEqual(byte[] left, int leftStart, byte[] right, int rightStart, int length) {
         EvaluationBudget.checkCancellation(length);
