@@ -41,6 +41,17 @@ final class NumericScalesTest {
     }
 
     @Test
+    void computesAnOperandOfTheBuildSideBeforeTheJoin() {
+        String sql = """
+                SELECT count(*) FROM shipments
+                JOIN (SELECT depot_id, avg(delay) AS mean, stddev(delay) AS deviation FROM events GROUP BY 1) e USING (depot_id)
+                WHERE weight > %s""";
+
+        assertThat(explainQuery(sql.formatted("mean + 3 * deviation"))).contains("::numeric > expression");
+        assertThat(explainQuery(sql.formatted("mean / deviation"))).contains("> (avg / stddev)");
+    }
+
+    @Test
     void keepsAVolatileChoiceInOneExpression() {
         assertThat(explainQuery("SELECT sum(CASE WHEN random() < 0.5 THEN 0.25 ELSE 0 END) FROM shipments"))
                 .containsOnlyOnce("random()")

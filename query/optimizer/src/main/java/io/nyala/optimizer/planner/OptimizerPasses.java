@@ -8,6 +8,7 @@ import io.nyala.optimizer.join.ReduceProbeSides;
 import io.nyala.optimizer.nested.InlineUnnestSubqueries;
 import io.nyala.optimizer.nested.PushFields;
 import io.nyala.optimizer.numeric.NarrowRoundedKeys;
+import io.nyala.optimizer.numeric.PrecomputeJoinOperands;
 import io.nyala.optimizer.numeric.SplitNumericScales;
 import io.nyala.optimizer.partition.FoldExtremes;
 import io.nyala.optimizer.partition.PruneTopFiles;
@@ -176,7 +177,8 @@ final class OptimizerPasses {
                     runIfEnabled(OptionalRule.DEDUPLICATE_BUILD_SIDES, DeduplicateBuildSides::new)
                             .requireAny(PlanFeature.NON_INNER_JOIN),
                     runIfEnabled(OptionalRule.REDUCE_ASOF_INPUTS, ReduceAsofInputs::new)
-                            .requireAny(PlanFeature.NON_INNER_JOIN)),
+                            .requireAny(PlanFeature.NON_INNER_JOIN),
+                    runIfEnabled(OptionalRule.PRECOMPUTE_JOIN_OPERANDS, PrecomputeJoinOperands::new)),
             createPhase(
                     Trigger.ALWAYS,
                     runIfEnabled(OptionalRule.PUSH_LIMITS, state -> new PushLimits(state.context()))
