@@ -33,4 +33,8 @@ was the first plan, and is wrong: a scan evaluates the expression of a projectio
 | Lookup by the sort key | 190 / 19 | 29 / 22 |
 | Top 10 | 150 / 53 | 66 / 83 |
 
-**Left.** A view whose own condition can fail is still scanned whole. Joins above a view are not routed by bounds. A range of an integer partition key is estimated at 35% per bound.
+Two later runs on 5f32c1ed, with the set-up of [docs/row-security.md](../docs/row-security.md#speed), covered five conditions through a policy and a view. Lookups took 1.05 to 1.43 times the owner's time with the same
+condition, and a top 10 took 0.95 to 1.07 times. The highest ratios are those of a scalar subquery, which first runs alone to prove that it has one row. Against the owner's query without the condition,
+a top 10 takes up to 13 times as long, and so does the owner's with it.
+
+**Left.** The reader's conditions [prune no filtered external table](bugs/security-470-unreadable-file-reveals-bounds.md). A view whose own condition can fail is still scanned whole. Joins above a view are not routed by bounds. A range of an integer partition key is estimated at 35% per bound.

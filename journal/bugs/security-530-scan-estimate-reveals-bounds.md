@@ -5,4 +5,7 @@ and with it the policy's column. `weight = 1 OR weight = 7000` selected a file t
 `max_scanned_bytes`, by the selected columns or the length of an `IN` list, so learns whether a file's bounds include a value.
 
 The estimate now takes the columns of the scan as it was planned, before the reader's conditions were compared with any file. `RowPolicyTest.scanEstimateDoesNotDependOnTheFilesThatMatch` bisects the limit
-to get the exact estimate. The earlier test tried three limits, none of which was between the two estimates.
+to get the exact estimate, which was 3,748 bytes against 750. The earlier test tried three limits, none of which was between the two estimates.
+
+After the fix the same bisection compared 44 pairs of statements, of which one literal matches only a hidden row: on a partition key, a sort key, an index, a rollup, join keys and a scalar subquery, through a policy, a
+join view and an aggregating view. No pair differed.
