@@ -38,7 +38,7 @@ public enum Setting {
             "max_query_attempts",
             "3",
             ofInteger(1, 10),
-            "Whole-query attempts. Up to 100 that meet a missing or corrupt replica do not count. 1 returns the first failure and turns hedging off."),
+            "Whole-query attempts. Up to 100 that meet a missing or corrupt replica, or a stopping worker, do not count. 1 returns the first failure and turns hedging off."),
     INSTANCES_PER_NODE(
             "instances_per_node", "0", ofInteger(0, 1024), "Instances of each fragment on each node. 0 is automatic."),
     HEDGING("hedging", "on", BOOLEAN, "Starts a second attempt of a read query that a slow node holds up."),
