@@ -55,6 +55,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The catalog's log on Apache Ratis. A supervisor thread compares logs with the other replicas for the VotingGuard,
  * purges the log, restarts a server after a disk error, and sets aside a log that is corrupt or has diverged from the leader's.
+ * A second thread makes a leader step down. It accesses no file, since a blocked disk can stop the supervisor.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
@@ -88,7 +89,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private volatile @Nullable String failureAlert;
     private volatile List<String> setAsideAlerts = List.of();
     private final Map<NodeAddress, String> clusterMismatches = new ConcurrentHashMap<>();
-    private @Nullable Future<?> supervisor;
+    private List<Future<?>> backgroundTasks = List.of();
 
     public RatisLog(CatalogConfig config, RpcTransport transport, CatalogStore store, ExecutorService executor)
             throws IOException {
@@ -125,7 +126,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 executor.execute(() -> handleRequest(messageType, message, payload, peerFilter));
             });
         }
-        supervisor = executor.submit(FatalErrors.wrapEssential(() -> superviseReplica(service, peerFilter)));
+        backgroundTasks = List.of(
+                executor.submit(FatalErrors.wrapEssential(() -> superviseReplica(service, peerFilter))),
+                executor.submit(FatalErrors.wrapEssential(() -> monitorLeadership(service, peerFilter))));
     }
 
     @Override
@@ -240,9 +243,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     @Override
     public void close() throws IOException {
         closed.countDown();
-        if (supervisor != null) {
-            Futures.awaitResult(supervisor);
-        }
+        backgroundTasks.forEach(Futures::awaitResult);
         stopReplica();
     }
 
@@ -343,8 +344,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 boolean waitedForPeers = System.nanoTime() - startNanos > FULL_COMPARISON_WAIT.toNanos();
                 Map<String, ReplicaStatus> statuses =
                         peerFilter.filterStatuses(current.getStatus(false), readPeerStatuses(peerFilter));
-                current.checkLeadership(!service.isReachingWitnesses()
-                        && LeadershipMonitor.isReachedByPeer(store.getState().getWitnessNames(), statuses.values()));
                 current.compareLogs(statuses, states -> waitedForPeers && service.hasElectionEvidence(states));
                 if (current.getVotingGuard().isCaughtUp()) {
                     failureAlert = null;
@@ -359,7 +358,30 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         }
     }
 
-    /** Even the deletion of a missing file would block on a frozen file system, and keep a leader from stepping down. */
+    private void monitorLeadership(CatalogService service, PeerFilter peerFilter) {
+        while (!awaitClose(POLL_INTERVAL)) {
+            RaftReplica current = replica;
+            try {
+                if (current != null) {
+                    current.checkLeadership(current.getLeaderTerm() != 0 && isCutOffFromWitnesses(service, peerFilter));
+                }
+            } catch (RuntimeException e) {
+                // The supervisor may have closed that server meanwhile.
+                LOG.warn("Could not check the leadership of this replica; will retry: {}", e.toString());
+            }
+        }
+    }
+
+    private boolean isCutOffFromWitnesses(CatalogService service, PeerFilter peerFilter) {
+        return !service.isReachingWitnesses()
+                && LeadershipMonitor.isReachedByPeer(
+                        store.getState().getWitnessNames(),
+                        readPeerStatuses(peerFilter).values().stream()
+                                .filter(status -> peerFilter.acceptsCluster(status.getClusterId()))
+                                .toList());
+    }
+
+    /** Even the deletion of a missing file would block on a frozen file system. */
     private void deleteIncompleteFile() throws IOException {
         Path file = config.dataDirectory().resolve(INCOMPLETE_FILE_NAME);
         if (FileLookups.exists(file)) {

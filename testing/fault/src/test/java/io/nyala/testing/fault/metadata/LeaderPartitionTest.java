@@ -7,8 +7,10 @@ import io.nyala.testing.fault.network.ProxiedCluster;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -48,7 +50,35 @@ class LeaderPartitionTest {
 
     @Test
     void leaderThatReachesNoWorkerMakesWay() throws SQLException {
+        assertStepDownWithoutWorkers(waitForLeader(nodes.getCatalogNames()));
+    }
+
+    /** The supervisor reads the term file at each poll, and opening a named pipe blocks as a hung disk does. */
+    @Test
+    void leaderStepsDownWhileItsSupervisorIsBlockedOnTheDisk(@TempDir Path directory) throws Exception {
         String leaderName = waitForLeader(nodes.getCatalogNames());
+        Path termFile;
+        try (Stream<Path> paths = Files.walk(nodes.getDataDirectory(leaderName))) {
+            termFile =
+                    paths.filter(path -> path.endsWith("raft-meta")).findAny().orElseThrow();
+        }
+        Path savedTermFile = Files.copy(termFile, directory.resolve("saved"));
+        Path pipe = directory.resolve("pipe");
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor())
+                .isZero();
+        Files.move(Files.createLink(directory.resolve("link"), pipe), termFile, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            assertStepDownWithoutWorkers(leaderName);
+        } finally {
+            if (Files.isSameFile(pipe, termFile)) {
+                Files.move(savedTermFile, termFile, StandardCopyOption.ATOMIC_MOVE);
+            }
+            // The blocked reader gets an empty file.
+            new RandomAccessFile(pipe.toFile(), "rw").close();
+        }
+    }
+
+    private void assertStepDownWithoutWorkers(String leaderName) throws SQLException {
         List<Link> links = listLinks(List.of(leaderName), nodes.getWorkerNames());
         cluster.proxy().blockLinks(links);
         try {
