@@ -197,6 +197,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Checking SQL results against PostgreSQL](sql-oracles.md)
 - [The history checker](history-checker.md)
 - [Which errors the history checker accepts without a fault](history-checker-conflicts.md)
+- [The promise check of release 0.5](promise-check-0.5.md)
 - [Following the deployment guide](deployment-check.md)
 - [Upgrading from 6b86ebf8 under load](rolling-upgrade-check.md)
 - [The runtime's scripts after its fixes](runtime-acceptance.md)
