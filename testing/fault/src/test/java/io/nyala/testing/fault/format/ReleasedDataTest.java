@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -194,6 +195,27 @@ class ReleasedDataTest {
             assertThatThrownBy(() -> cluster.executeSql(0, "SET load_label = 'upsert'; UPDATE totals SET amount = 0"))
                     .hasFieldOrPropertyWithValue("SQLState", "42710");
             checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WORKERS", "CATALOG", "BACKUP"})
+    void keepsTheObjectsOfFeatureLevel6(MetadataSource source, @TempDir Path root) throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("objects/b926d8f.zip"), root);
+        deleteOtherMetadata(root, source);
+        try (LocalCluster cluster = startOnFreePorts(root);
+                Connection connection = cluster.openConnection(0);
+                Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(1), "kim", "password of kim")) {
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+            assertThat(formatRows(kim, "SELECT DISTINCT lane_id FROM shipments"))
+                    .isEqualTo("3\n");
+            assertThatThrownBy(() -> formatRows(kim, "SELECT code FROM shipments"))
+                    .hasFieldOrPropertyWithValue("SQLState", "42501");
+            assertThatThrownBy(() -> formatRows(connection, "INSERT INTO shipments VALUES (7, 1)"))
+                    .hasFieldOrPropertyWithValue("SQLState", "23505");
+            LocalCluster.executeSql(connection, "INSERT INTO shipments VALUES (101, 1, 1, 'code 101')");
+            assertThat(formatRows(connection, "SELECT id FROM shipments WHERE code = 'code 101'"))
+                    .isEqualTo("101\n");
         }
     }
 
