@@ -71,3 +71,20 @@ against 0.83 for the gather and 0.47 for one copy, and was left out.
 Vectors are cumulative, and a statement packs them into files of 256 KiB. After a minute of 5,000 upserts a second they take about 700 KB, which each of 250 workers would download every second, from a few holders,
 for the bitmaps of its own few files (computed, not measured). A worker now asks a holder for its first 12 bitmaps of a file of 16 KiB or more. The holder verifies the whole file, since bitmaps have no checksums of their own.
 Any error, or 100 ms without an answer, leads to the download of the whole file, which already handles failed holders. Smaller files would need no new message, but multiply the fsyncs of each statement.
+
+## Cheap scans, measured again
+
+Scans of clean files have become faster since the first table, and cost about 4 ns a value on these cores. On 12 million generated rows in 58 files, with delta-encoded numbers, the gather then took longer than the decoding.
+A selection that omits under one value in 32 is now copied in runs. Indexes may repeat, so the ends of a run do not prove it contiguous, and `Arrays.mismatch` compares it with the sequence.
+The figures are ratios of the medians of 100 alternating runs after 100 for warming up, or 10 for the text. Three workers had four cores, at a load average of 39 to 47.
+
+| Query | Gather | Runs, two series |
+|---|---|---|
+| `sum` of one column | 1.62 | 1.26, 1.33 |
+| `sum` of two columns | | 1.48, 1.52 |
+| Group by 7 values, two aggregates | 1.34 | 1.30, 1.30 |
+| Filter that keeps 10%, `sum` | 1.06 | 1.04, 1.04 |
+| Filter that keeps 14%, `count` | 1.21 | 1.11, 1.15 |
+| `max` of text | 1.09 | 1.11, 1.03 |
+
+The first three miss the aim of 1.2. Finding the runs has 10% of the samples, copying them 7% and the selection 5%. Passing the runs from the bitmap to each decoder would save the first and the last, and was not built.

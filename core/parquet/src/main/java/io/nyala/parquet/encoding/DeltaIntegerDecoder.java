@@ -71,7 +71,11 @@ final class DeltaIntegerDecoder implements ValueDecoder {
             int stepCount = Math.min(STEP_COUNT, count - start);
             decodeValues(stepValues, stepCount);
             int endIndex = BitUnpacker.findFirstIndex(indexes, firstIndex, selectedCount, start + stepCount);
-            gatherStep(stepValues, start, indexes, firstIndex, endIndex, values);
+            if (DenseSelection.isDense(count, selectedCount)) {
+                DenseSelection.copyRuns(stepValues, start, indexes, firstIndex, endIndex, values);
+            } else {
+                gatherStep(stepValues, start, indexes, firstIndex, endIndex, values);
+            }
             firstIndex = endIndex;
         }
         return createVector(values, selectedCount);

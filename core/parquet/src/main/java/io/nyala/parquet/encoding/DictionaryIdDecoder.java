@@ -40,14 +40,15 @@ public final class DictionaryIdDecoder implements ValueDecoder {
 
     @Override
     public DictionaryVector readSelectedValues(int count, int[] indexes, int selectedCount) {
+        int[] values = pool.takeInts(selectedCount);
         if (selectedCount < count / RANDOM_ACCESS_COST) {
-            int[] values = pool.takeInts(selectedCount);
             ids.readSelectedValues(values, count, indexes, selectedCount);
-            return createVector(values, selectedCount);
+        } else if (DenseSelection.isDense(count, selectedCount)) {
+            DenseSelection.copyRuns(readIds(count), 0, indexes, 0, selectedCount, values);
+        } else {
+            ArrayGather.gatherInts(readIds(count), indexes, selectedCount, values);
         }
-        return createVector(
-                ArrayGather.gatherInts(readIds(count), indexes, selectedCount, pool.takeInts(selectedCount)),
-                selectedCount);
+        return createVector(values, selectedCount);
     }
 
     /** Returns an id for each row: the next one if its bit in valueBits is set, and otherwise the dictionary's size. */
