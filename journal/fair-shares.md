@@ -96,3 +96,9 @@ Shares so cost no measurable peak throughput. The busy runs of batches still had
 
 **The freight driver** sent its greedy traffic under `SET ROLE`, which keeps the login's share. With its own login, on a slice of 3 workers at scale 4, 600 greedy queries/s raised the p99 of 60 queries/s from 77 to 326 ms,
 and in a second pair of runs from 256 to 11,347 ms, with one failure. Both miss the aim of 1.5 times. The load average was 135 to 340, and the cause is not known.
+The fleet later showed [why such a flood fails](shedding-by-owner.md).
+
+## Release 0.5
+
+On `5c5fc049`, all floods of writes stayed below 170 ms in three runs, so change 4 held ([figures](../docs/resource-groups.md#light-roles-beside-a-flood)). A flood as the cluster's first queries missed 250 ms in five of six runs.
+In a further traced run, the slowest light queries began in the first 0.6 s, used 8 to 26 ms of processor time, and spent 0.2 to 0.6 s in execution.

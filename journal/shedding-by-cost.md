@@ -66,3 +66,18 @@ Shedding also ignored roles, so one role's flood refused everyone's sweeps. Each
 a recently delayed query would see that, but at scale 10 it would admit the first 250 wide queries of an overload, 17 s of arrivals.
 
 These three changes have unit tests, and no measurement of their own.
+
+## Twice the peak rate on a slice
+
+Six workers at scale 10 on a shared machine, with the minimum of 40 workers lowered. 160 queries/s had a p99 of 1.4 to 1.7 s, and 220 were too many. Each column is one run of 60 s, directly after a lower rate.
+The second also checked the reads of the last 8 s again when shedding began, as the [throttle of a role](shedding-by-owner.md) does.
+
+| | 320/s, `5c5fc049` | 320/s, with the second check | 400/s, `5c5fc049` |
+|---|--:|--:|--:|
+| Lookups answered, % | 99.4 | 98.8 | 85 |
+| Dashboards answered, % | 98.8 | 98.1 | 73 |
+| Their p99, s | 4.1 | 5.1 | 15.0 |
+| Drill-downs, sweeps and heavy queries answered, % | 94, 43, 39 | 89, 27, 19 | 49, 18, 16 |
+
+The costly classes keep over a third of their peak throughput, and the cheap ones miss their aim. The second check gained nothing, and was discarded. The backlog of the first seconds drained only once cheap reads were refused,
+so the exempt reads alone probably fill a slice, whose workers each coordinate 42 times as many queries as the fleet's. We therefore did not tune the exemption on it.

@@ -20,3 +20,20 @@ A role is identified once, by its demand on the coordinator's own worker while a
 so its peak is retained for the comparison. Detection takes about 2 s, in which ten times the capacity queues 20 s of work. So reads of the last 5 s are checked again, and most are cancelled.
 
 With one role nothing changes, except that 250 queries per processor on a third of the workers now end the tolerance for a warm-up or a lost rack.
+
+## Result on a slice
+
+Six workers at scale 10 on a shared machine, with the minimum of 40 workers lowered for the experiment. The light role sent 50 queries/s, first alone and then for 60 s beside 700 queries/s.
+2% of the answers were checked, and none was wrong.
+
+| | Before | With the throttle | And `STARVED_DEMAND_RATIO` 4 instead of 2 (`5c5fc049`) |
+|---|--:|--:|--:|
+| Light p50 / p99 alone, ms | 27 / 225 | 29 / 221 | 38 / 337 |
+| Light queries that failed, of 1,804 | 409 | 0 | 0 |
+| Their p50 / p99, ms | 954 / - | 87 / 1,538 | 84 / 1,850 |
+| Greedy queries answered, of 25,406 | 2,948 | 4,540 | 3,536 |
+| Highest load, queries per processor | 983 | 143 | Not read |
+
+The p99 misses the goal of 1.5 times. A read is refused after it has been planned, and on a slice each coordinator plans 42 times as many as on the fleet: sessions took 21% of a processor, against 2%.
+
+**Left.** A flood of writes, or of reads with `max_query_attempts = 1` that need permits, is not throttled. Maintenance runs as the administrator, and so counts as a lighter role.
