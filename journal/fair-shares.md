@@ -102,3 +102,6 @@ The fleet later showed [why such a flood fails](shedding-by-owner.md).
 
 On `5c5fc049`, all floods of writes stayed below 170 ms in three runs, so change 4 held ([figures](../docs/resource-groups.md#light-roles-beside-a-flood)). A flood as the cluster's first queries missed 250 ms in five of six runs.
 In a further traced run, the slowest light queries began in the first 0.6 s, used 8 to 26 ms of processor time, and spent 0.2 to 0.6 s in execution.
+
+The guess was that 60 sessions planning in cold code starve the query threads. An experiment let each role plan one statement at a time on a coordinator. In alternating runs on a busy machine, the p99 was 328, 438, 541 and 273 ms,
+against 455, 510, 410 and 408 ms without it. No run reached 250 ms, so it was discarded.
