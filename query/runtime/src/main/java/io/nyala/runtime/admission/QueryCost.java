@@ -6,6 +6,7 @@ import io.nyala.optimizer.PlannedQuery;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.runtime.schedule.ExpressionCost;
 import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;

@@ -1,6 +1,7 @@
 package io.nyala.runtime.schedule;
 
 import io.nyala.common.NyalaException;
+import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -214,7 +215,11 @@ public final class FragmentScheduler {
                     file -> (ScanCost.estimateFileNanos(scan, file.getPhysicalRowCount())
                                     + routedRowNanos * (double) file.getLiveRowCount())
                             / input.processorCount();
-            chooser.expectWork(files.stream().mapToDouble(workEstimator).sum());
+            double scanWorkNanos = files.stream().mapToDouble(workEstimator).sum();
+            chooser.expectWork(scanWorkNanos);
+            if (!isLargeCluster() && files.stream().anyMatch(FilePart.class::isInstance)) {
+                chooser.expectParts(scanWorkNanos, estimateWorkFactor(fragment));
+            }
             for (ScanFile file : files) {
                 double workNanos = workEstimator.applyAsDouble(file);
                 Participant node =
@@ -235,6 +240,14 @@ public final class FragmentScheduler {
             }
         }
         return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes.keySet());
+    }
+
+    /** Returns the work of fragment over that of its scans, if every row reaches every expression. */
+    private static double estimateWorkFactor(Fragment fragment) {
+        return 1
+                + PlanTraversal.listNodes(fragment.root()).stream()
+                        .mapToInt(ExpressionCost::estimateCost)
+                        .sum();
     }
 
     /** Returns the time per row of files that their nodes spend on the rows that are routed to them. */

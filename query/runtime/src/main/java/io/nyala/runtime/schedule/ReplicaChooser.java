@@ -81,6 +81,11 @@ final class ReplicaChooser {
     private final double openingNanos;
     private double assignedWorkNanos;
 
+    /** Whether the query is known to occupy a small cluster before assignedWorkNanos shows it. */
+    private boolean isOccupying;
+
+    private double totalWorkPerScanWork = TOTAL_WORK_PER_SCAN_WORK;
+
     /** What each worker would get of the scans so far, if all got the same. */
     private double evenShareNanos;
 
@@ -122,6 +127,18 @@ final class ReplicaChooser {
         int workerCount = Math.max(1, input.view().getAvailableWorkers().size());
         evenShareNanos += workNanos / workerCount;
         isWide = evenShareNanos > openingNanos || 2 * participants.size() > workerCount;
+    }
+
+    /**
+     * Call it before the parts of a divided scan are assigned. They are so few that later ones could not make up for an uneven start.
+     *
+     * @param workFactor the estimated work of the scan's fragment over scanWorkNanos
+     */
+    void expectParts(double scanWorkNanos, double workFactor) {
+        if (scanWorkNanos * workFactor >= occupyingWorkNanos) {
+            isOccupying = true;
+            totalWorkPerScanWork = Math.max(totalWorkPerScanWork, workFactor);
+        }
     }
 
     /**
@@ -267,11 +284,11 @@ final class ReplicaChooser {
      */
     private double estimateFinish(Participant candidate, double workNanos) {
         double busyNanos = candidate.workNanos + candidate.receivingNanos + workNanos;
-        if (assignedWorkNanos < occupyingWorkNanos) {
+        if (!isOccupying && assignedWorkNanos < occupyingWorkNanos) {
             return (busyNanos + candidate.openingNanos) * candidate.slowdown;
         }
         double loadPenalty = Math.clamp(candidate.worker.load() / LoadLevels.SATURATED, 1, MAX_LOAD_PENALTY);
-        return (TOTAL_WORK_PER_SCAN_WORK * busyNanos + candidate.openingNanos)
+        return (totalWorkPerScanWork * busyNanos + candidate.openingNanos)
                 * (candidate.slowdown / candidate.loadSlowdown)
                 * (isSaturated ? Math.sqrt(Math.sqrt(loadPenalty)) : loadPenalty);
     }

@@ -9,6 +9,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.access.Role;
 import io.nyala.plan.PlanNode;
+import io.nyala.runtime.schedule.ExpressionCost;
 import io.nyala.vector.type.DataType;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;

@@ -3,11 +3,14 @@ package io.nyala.runtime.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FilePart;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -18,6 +21,7 @@ import io.nyala.plan.routing.BoundsRouting.FileRanges;
 import io.nyala.plan.routing.KeyRange;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.NodeIdentity;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -117,6 +121,24 @@ class FragmentSchedulerTest {
             assertThat(countFiles(schedule, "worker-1")).isEqualTo(load > 100 ? 3 : 9);
             assertThat(countFiles(schedule, "worker-2")).isEqualTo(countFiles(schedule, "worker-0"));
         }
+    }
+
+    @Test
+    void thePartsOfAFileAreSpreadEvenlyIfTheirExpressionsAreSlow() {
+        workers.subList(3, WORKER_COUNT).clear();
+        DataFile file = createFiles(1, 120_000, 1).getFirst();
+        List<FilePart> parts = LongStream.range(0, 12)
+                .mapToObj(index -> new FilePart(file, index * 10_000, (index + 1) * 10_000))
+                .toList();
+        Expression slowFilter =
+                new Expression.Cast(new Expression.Column(1, "flag", DataType.TEXT), DataType.BOOLEAN, false);
+
+        assertThat(countFiles(createSchedule(parts, Literal.TRUE, 0), "worker-0"))
+                .isEqualTo(12);
+        Schedule schedule = createSchedule(parts, slowFilter, 0);
+        assertThat(workers)
+                .allSatisfy(worker ->
+                        assertThat(countFiles(schedule, worker.name())).isEqualTo(4));
     }
 
     @Test
@@ -377,7 +399,11 @@ class FragmentSchedulerTest {
     }
 
     private Schedule createSchedule(List<DataFile> files, long shuffleBytes) {
-        TableScan scan = new TableScan(0, 1, "readings", List.of(), Literal.TRUE, List.of(), false);
+        return createSchedule(files, Literal.TRUE, shuffleBytes);
+    }
+
+    private Schedule createSchedule(List<? extends ScanFile> files, Expression filter, long shuffleBytes) {
+        TableScan scan = new TableScan(0, 1, "readings", List.of(), filter, List.of(), false);
         DistributedPlan plan = new DistributedPlan(List.of(
                 new Fragment(
                         0,
@@ -399,7 +425,7 @@ class FragmentSchedulerTest {
         return createSchedule(plan, files);
     }
 
-    private Schedule createSchedule(DistributedPlan plan, List<DataFile> files) {
+    private Schedule createSchedule(DistributedPlan plan, List<? extends ScanFile> files) {
         SchedulingInput input = new SchedulingInput(
                 new MembershipView(workers, calibrationMicros),
                 workers.getFirst(),

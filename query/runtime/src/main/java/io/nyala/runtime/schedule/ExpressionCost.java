@@ -1,4 +1,4 @@
-package io.nyala.runtime.admission;
+package io.nyala.runtime.schedule;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.optimizer.tree.NodeExpressions;
@@ -6,14 +6,14 @@ import io.nyala.plan.PlanNode;
 import java.util.List;
 
 /** Estimates the time of expressions from their types. The unit is the time to scan one row. */
-final class ExpressionCost {
+public final class ExpressionCost {
     /** A call on values of variable width takes 15 to 1,300 ns, and most other calls under 15 ns. See docs/kernels.md. */
     private static final int ROWS_PER_SLOW_CALL = 10;
 
     private ExpressionCost() {}
 
     /** Returns the cost of the expressions of node for one input row. */
-    static int estimateCost(PlanNode node) {
+    public static int estimateCost(PlanNode node) {
         return ROWS_PER_SLOW_CALL * countSlowCalls(NodeExpressions.getExpressions(node));
     }
 
