@@ -21,3 +21,21 @@ Plans, caches and admission still list whole files. `QueryRequest.listScheduledF
 | The division of a very large row group, which depended on the worker's other files | Parts of a file always use the smallest size, so all workers agree |
 
 `DividedFileOracleTest` compares with DuckDB, `DividedFileFaultTest` covers later attempts and backup scans, and `FileDivisionTest` the older feature level.
+
+## What each step gained
+
+Model-written queries on an insurance schema, which were used for tuning. All runs are single series on a heavily loaded machine, and every answer equalled DuckDB's.
+A figure is Nyala's elapsed time over DuckDB's, with four workers.
+
+| Step | Queries | Without | With |
+|---|---|--:|--:|
+| Parts; eight cores, alternating | Geometric mean of 40 | 0.80 | 0.72 |
+| | `LIKE`, JSON paths and a grouping by text, each over one file | 2.53, 1.29, 1.77 | 1.25, 0.78, 0.95 |
+| The scheduler spreads parts evenly from the first if the expressions are slow; four cores, consecutive | Geometric mean of 8 over one file | 1.53 | 1.40 |
+| No grouping or routing by file bounds if parts triple the workers; four cores, alternating with `divide_files` off | A correlated average over one file | 1.69 | 1.04 |
+| | A distinct count over two weeks of one file | 1.95 | 1.82 |
+
+**Two mistakes.** The cost model first counted one node for one file, and so broadcast 2 million rows to three: processor time doubled. It now counts up to three nodes per file.
+Giving up a routed self-join of two files for twice the workers went from 1.64 to 1.85, so the threshold is three.
+
+**What bounds it.** A file has three replicas, so a table of one file leaves a fourth worker idle. Parts are assigned before they are read.

@@ -30,3 +30,13 @@ The last two lines precede the fused comparison, after which both took less than
 Hashing and comparing those keys unboxed had gained nothing.
 
 **What bounds it.** A wide division takes about 80 ns, in one long chain of dependent operations. Splitting it into short loops over a batch was not tried.
+
+## Later: batches of one scale
+
+`floor(amount / 100) * 100` took 85 ns a row, although every value fits a long. `NarrowDecimals` adds, multiplies and rounds quotients in longs if a batch's values
+have one scale and few enough bits. Any other batch takes the general path. Separately, `precompute_join_operands` evaluates `mean + 3 * deviation` once per build row.
+
+| Four one-thread workers on four shared cores, single runs; processor ms, Nyala / DuckDB | Before | After |
+|---|--:|--:|
+| 30 million rows grouped by that key, which already had a fixed scale | 2,828 / 1,443 | 1,293 / 1,554 |
+| 30 million rows joined with `amount > mean + 3 * deviation`, with the rule off and on | 4,602 / 3,515 | 3,186 / 3,515 |

@@ -46,6 +46,17 @@ class FileDivisionTest {
         assertWholeFile(planQuery("SELECT segment FROM customers LIMIT 200000"));
     }
 
+    @Test
+    void prefersPartsToAGroupingOrAJoinOnOneWorker() {
+        assertThat(listScheduledFiles(
+                        planQuery("SELECT id, sum(segment) FROM customers GROUP BY 1 HAVING sum(segment) > 9")))
+                .hasSize(8);
+        PlannedQuery join = planQuery(
+                "SELECT sum(a.segment + b.segment) FROM customers a JOIN customers b ON a.id = b.id + 1 WHERE b.region_id < 5");
+        assertThat(join.scans())
+                .allSatisfy(scan -> assertThat(scan.divideFiles()).hasSize(8));
+    }
+
     private static void assertWholeFile(PlannedQuery query) {
         assertThat(listScheduledFiles(query)).singleElement().isInstanceOf(DataFile.class);
     }

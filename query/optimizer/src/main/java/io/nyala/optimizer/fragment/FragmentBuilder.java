@@ -52,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the fragments, scans and estimates of one plan, and creates the exchanges between fragments. */
 final class FragmentBuilder {
+    /** With twice the nodes, a shuffled join was slower than the routed one. See journal/file-parts.md. */
+    private static final int MIN_PARTS_SPEEDUP = 3;
+
     private final PlanningContext context;
     private final PartitionPruner pruner;
     private final CardinalityEstimator estimator;
@@ -201,6 +204,15 @@ final class FragmentBuilder {
             fragments.add(fragments.removeLast().withRouting(routing));
             return source;
         });
+    }
+
+    /** Whether saving a shuffle is worth the nodes that origin's scan loses if its files stay whole. */
+    boolean affordsWholeFiles(KeyOrigin origin) {
+        int scanId = origin.scan().scanId();
+        ScanFiles scan = scans.get(scanId);
+        return context.acceptsRewrite(scan.partRowCount() == ScanFiles.WHOLE_FILES
+                || MIN_PARTS_SPEEDUP * scan.files().size()
+                        > estimator.estimateNode(logicalScans.get(scanId)).nodeCount());
     }
 
     /** Records that the plan relies on one node scanning all rows of each file of origin. */

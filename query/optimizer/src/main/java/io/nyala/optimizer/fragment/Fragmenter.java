@@ -298,7 +298,7 @@ public final class Fragmenter {
                 costModel.getMaxBalancedBytes(rows.getTotalBytes(), input.getNodeCount()) / rows.getTotalBytes();
         for (Column key : keys) {
             KeyOrigin origin = input.findOrigin(key);
-            if (origin != null && !origin.isNullExtended()) {
+            if (origin != null && !origin.isNullExtended() && builder.affordsWholeFiles(origin)) {
                 ScanRanges ranges = builder.getRanges(origin);
                 if (ranges.isDisjoint()
                         && ranges.getNullableFileCount() <= 1

@@ -75,7 +75,7 @@ final class JoinDistributor {
         JoinRoute route = context.acceptsRewrite(!isSmall)
                 ? chooseRoute(join, left, right, keys, preferredKeys, isBroadcast)
                 : null;
-        if (route != null) {
+        if (route != null && builder.affordsWholeFiles(route.receiver())) {
             return joinRouted(join, left, right, route);
         }
         if (isBroadcast) {
