@@ -42,6 +42,9 @@ With 2 s of warm-up instead of 25 s the depot query measured 0.36, so short runs
 In the slice, `INSERT` took 106 to 161 ms at the median with rollups used and 122 to 146 ms with them unused. They were maintained in both, so a later comparison used two tables. Its first series, without a warm-up, gave ratios of 1.35, 1.36, 0.97 and 1.01, and the manual has the second.
 Both tables were still getting faster in the first two rounds of each; the cause of the higher ratios was not isolated.
 
+An exact `count(DISTINCT)` of a million uniform values took 1.26 times the processor time of its scan. The bitmaps of its files are sparse, and the library decoded them with one stream call per value.
+Decoding from a buffer, in the same format, took the query from 600 to 75 ms, against 530 to 700 ms for the scan, at a load average above 100.
+
 ## Tests
 
 `DerivedDataDifferentialTest` passed with seed 1 for 56 rounds and seed 7 for 140, with 12 aggregations a round, and in the second run 6 lookups too. It fails when the check of the time zone is removed.

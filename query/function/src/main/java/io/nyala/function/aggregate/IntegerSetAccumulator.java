@@ -1,6 +1,5 @@
 package io.nyala.function.aggregate;
 
-import com.google.protobuf.ByteString;
 import io.nyala.function.column.Vectors;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
@@ -8,22 +7,17 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** Counts distinct integers exactly. The state is a serialized bitmap of the values. */
 public final class IntegerSetAccumulator extends StrictAccumulator {
     /** The size of a value that needs a bitmap and a container of its own. */
     public static final int ISOLATED_VALUE_BYTES = 200;
 
-    private @Nullable Roaring64NavigableMap[] sets = new Roaring64NavigableMap[0];
+    private @Nullable IntegerSet[] sets = new IntegerSet[0];
     private long measuredBytes;
     /** An upper bound of the growth since measuredBytes was computed. */
     private long addedBytes;
@@ -33,7 +27,7 @@ public final class IntegerSetAccumulator extends StrictAccumulator {
     public long getRetainedBytes() {
         if (addedBytes > measuredBytes) {
             measuredBytes = Arrays.stream(sets)
-                    .mapToLong(set -> Long.BYTES + (set == null ? 0 : ISOLATED_VALUE_BYTES + set.getLongSizeInBytes()))
+                    .mapToLong(set -> Long.BYTES + (set == null ? 0 : ISOLATED_VALUE_BYTES + set.getSizeBytes()))
                     .sum();
             addedBytes = 0;
         }
@@ -49,7 +43,7 @@ public final class IntegerSetAccumulator extends StrictAccumulator {
     void addValues(int @Nullable [] groupIds, FlatVector[] arguments, int rowCount) {
         long[] values = Vectors.getLongs(arguments[0]);
         for (int row = 0; row < rowCount; row++) {
-            prepareSet(getGroup(groupIds, row)).addLong(values[row]);
+            prepareSet(getGroup(groupIds, row)).addValue(values[row]);
         }
         addedBytes += (long) ISOLATED_VALUE_BYTES * rowCount;
     }
@@ -58,15 +52,9 @@ public final class IntegerSetAccumulator extends StrictAccumulator {
     void mergeValues(int @Nullable [] groupIds, FlatVector[] states, int rowCount) {
         BytesVector state = (BytesVector) states[0];
         for (int row = 0; row < rowCount; row++) {
-            Roaring64NavigableMap values = new Roaring64NavigableMap();
-            try {
-                values.deserializePortable(new DataInputStream(
-                        new ByteArrayInputStream(state.data(), state.starts()[row], state.lengths()[row])));
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-            prepareSet(getGroup(groupIds, row)).or(values);
-            addedBytes += ISOLATED_VALUE_BYTES + values.getLongSizeInBytes();
+            ByteBuffer encoded = ByteBuffer.wrap(state.data(), state.starts()[row], state.lengths()[row]);
+            addedBytes +=
+                    ISOLATED_VALUE_BYTES + prepareSet(getGroup(groupIds, row)).addEncodedSet(encoded);
         }
     }
 
@@ -74,8 +62,8 @@ public final class IntegerSetAccumulator extends StrictAccumulator {
     Vector[] buildStates(int firstGroup, int groupCount) {
         VectorBuilder states = VectorBuilder.create(DataType.BYTEA, groupCount);
         for (int group = firstGroup; group < firstGroup + groupCount; group++) {
-            Roaring64NavigableMap set = sets[group];
-            states.appendValue(set == null ? null : encodeSet(set));
+            IntegerSet set = sets[group];
+            states.appendValue(set == null ? null : set.encodeSet());
         }
         return new Vector[] {states.build()};
     }
@@ -83,23 +71,13 @@ public final class IntegerSetAccumulator extends StrictAccumulator {
     @Override
     Vector buildResults(int firstGroup, int groupCount) {
         long[] counts = Arrays.stream(sets, firstGroup, firstGroup + groupCount)
-                .mapToLong(set -> set == null ? 0 : set.getLongCardinality())
+                .mapToLong(set -> set == null ? 0 : set.getValueCount())
                 .toArray();
         return new LongVector(counts, null, groupCount);
     }
 
-    private static ByteString encodeSet(Roaring64NavigableMap set) {
-        ByteString.Output bytes = ByteString.newOutput();
-        try {
-            set.serializePortable(new DataOutputStream(bytes));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.toByteString();
-    }
-
-    private Roaring64NavigableMap prepareSet(int group) {
-        Roaring64NavigableMap set = Objects.requireNonNullElseGet(sets[group], Roaring64NavigableMap::new);
+    private IntegerSet prepareSet(int group) {
+        IntegerSet set = Objects.requireNonNullElseGet(sets[group], IntegerSet::new);
         sets[group] = set;
         return set;
     }
