@@ -23,11 +23,14 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -210,15 +213,32 @@ final class ExtentCache {
             throw new NyalaException(
                     SqlState.DISK_FULL, "no disk has space for a range of external file \"" + object.url() + "\"");
         }
-        return stores.readRange(
-                        object,
-                        extent.range,
-                        () -> new ExtentWriter(new ExtentFile(
-                                disks.chooseDisk(byteCount),
-                                objectId,
-                                extent.range,
-                                ThreadLocalRandom.current().nextInt(1_000_000_000))))
-                .file;
+        Set<Disk> failedDisks = ConcurrentHashMap.newKeySet();
+        Supplier<ExtentWriter> writerFactory = () -> new ExtentWriter(new ExtentFile(
+                chooseDisk(byteCount, failedDisks),
+                objectId,
+                extent.range,
+                ThreadLocalRandom.current().nextInt(1_000_000_000)));
+        while (true) {
+            try {
+                return stores.readRange(object, extent.range, writerFactory).file;
+            } catch (ExtentWriter.DiskWriteException e) {
+                if (!failedDisks.add(e.getDisk()) || findOtherDisk(failedDisks).isEmpty()) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Disk chooseDisk(long byteCount, Set<Disk> failedDisks) {
+        Disk disk = disks.chooseDisk(byteCount);
+        return failedDisks.contains(disk) ? findOtherDisk(failedDisks).orElse(disk) : disk;
+    }
+
+    private Optional<Disk> findOtherDisk(Set<Disk> failedDisks) {
+        return disks.getDisks().stream()
+                .filter(disk -> disk.isOnline() && !failedDisks.contains(disk))
+                .findFirst();
     }
 
     /** Returns false if the cache is empty. */

@@ -3,6 +3,7 @@ package io.nyala.external.cache;
 import io.nyala.common.NyalaException;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.local.Disk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -11,6 +12,22 @@ import java.nio.file.StandardOpenOption;
 
 /** Writes an ExtentFile, which is complete with the last byte of its range. Each write must start a block. Confined to one thread. */
 final class ExtentWriter extends ObjectStores.RangeSink {
+    /** The disk of the cache has failed, as opposed to the store. */
+    static final class DiskWriteException extends NyalaException {
+        private static final long serialVersionUID = 1L;
+
+        private final transient Disk disk;
+
+        private DiskWriteException(Disk disk, IOException cause) {
+            super(StorageErrors.getSqlState(cause), "could not write to the cache of external files: " + cause, cause);
+            this.disk = disk;
+        }
+
+        Disk getDisk() {
+            return disk;
+        }
+    }
+
     final ExtentFile file;
     private final ByteBuffer trailer;
     private final OutputStream output;
@@ -21,10 +38,12 @@ final class ExtentWriter extends ObjectStores.RangeSink {
         trailer = ByteBuffer.allocate(file.getTrailerBytes());
         position = file.range().start();
         try {
-            Files.createDirectories(file.getPath().getParent());
-            output = Files.newOutputStream(file.getPath(), StandardOpenOption.CREATE_NEW);
+            output = file.disk().runCall(() -> {
+                Files.createDirectories(file.getPath().getParent());
+                return Files.newOutputStream(file.getPath(), StandardOpenOption.CREATE_NEW);
+            });
         } catch (IOException e) {
-            throw createError(e);
+            throw new DiskWriteException(file.disk(), e);
         }
     }
 
@@ -36,28 +55,25 @@ final class ExtentWriter extends ObjectStores.RangeSink {
         }
         position += length;
         try {
-            output.write(bytes, offset, length);
-            if (position == file.range().end()) {
-                output.write(trailer.array());
-                output.close();
-            }
+            file.disk().runAction(() -> {
+                output.write(bytes, offset, length);
+                if (position == file.range().end()) {
+                    output.write(trailer.array());
+                    output.close();
+                }
+            });
         } catch (IOException e) {
-            throw createError(e);
+            throw new DiskWriteException(file.disk(), e);
         }
     }
 
     @Override
     protected void discardBytes() {
         try {
-            output.close();
+            file.disk().runAction(output::close);
         } catch (IOException _) {
             // The content is not needed.
         }
         file.deleteLater();
-    }
-
-    private static NyalaException createError(IOException cause) {
-        return new NyalaException(
-                StorageErrors.getSqlState(cause), "could not write to the cache of external files: " + cause, cause);
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
