@@ -36,4 +36,11 @@ Six workers at scale 10 on a shared machine, with the minimum of 40 workers lowe
 
 The p99 misses the goal of 1.5 times. A read is refused after it has been planned, and on a slice each coordinator plans 42 times as many as on the fleet: sessions took 21% of a processor, against 2%.
 
-**Left.** A flood of writes, or of reads with `max_query_attempts = 1` that need permits, is not throttled. Maintenance runs as the administrator, and so counts as a lighter role.
+## Result on the fleet
+
+One run of `dff88f46`, with 70 queries/s beside 700. No query of the light role was refused. Three of its 4,778 got no answer; all were sent to one worker in the first 14 s, and the cause is unknown.
+Its p99 was 3.4 s against 0.86 s alone, which misses the goal. Each second the greedy role got 280 lookups, 147 dashboards and 25 drill-downs.
+
+The target load grows with the rate of starts, which the greedy role's cheap reads raise. A lower, fixed target should help the light role, but would keep throttling a role at a rate that the cluster sustains. Not tried.
+
+**Left.** After an overload, a role near the peak rate can stay throttled while another is active. A flood of writes, or of reads with `max_query_attempts = 1` that need permits, is not throttled. Maintenance runs as the administrator, and so counts as a lighter role.
