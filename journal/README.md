@@ -200,6 +200,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The promise check of release 0.5](promise-check-0.5.md)
 - [Following the deployment guide](deployment-check.md)
 - [Upgrading from 6b86ebf8 under load](rolling-upgrade-check.md)
+- [Earlier reproductions, earlier releases, and the file calls](compatibility-check.md)
 - [The runtime's scripts after its fixes](runtime-acceptance.md)
 - [Tests list the directories of running replicas](tests-list-live-directories.md)
 - [The web page's test pauses a fixed clock](tests-pause-browser-clock.md)
