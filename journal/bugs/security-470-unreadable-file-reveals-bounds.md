@@ -17,3 +17,4 @@ revealed that file's partition. It walks the files only while some replica set h
 
 **Left.** The read that discovers the loss of all replicas of a managed file still depends on that file's bounds. It must fail, and a read that skips the file cannot know of the loss, so only disabling
 pruning for all tables would hide it. The statement's run time shows the same bounds, for every file.
+`DamagedReplicaTest.firstReadOfALostFileDoesNotDependOnItsHiddenBounds` is its `@KnownBug` test.

@@ -5,6 +5,7 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,7 +74,7 @@ class DamagedReplicaTest {
     @Test
     void aFileWithoutAnyIntactReplicaGivesAnErrorThatNamesIt() throws Exception {
         cluster.query("CREATE TABLE lost AS SELECT 1 AS id");
-        String fileName = damageAllReplicas("lost");
+        String fileName = damageAllReplicas(cluster, "lost");
 
         assertThatThrownBy(() -> cluster.query("SELECT id FROM lost"))
                 .hasFieldOrPropertyWithValue("SQLState", "XX001")
@@ -84,11 +85,7 @@ class DamagedReplicaTest {
 
     @Test
     void theErrorOfALostFileDoesNotDependOnItsHiddenBounds() throws Exception {
-        cluster.query(
-                "CREATE TABLE staff PARTITIONED BY (part) AS SELECT n % 2 AS part, n AS id, n * 1000 AS salary FROM generate_series(1, 7) n");
-        String fileName = damageAllReplicas("staff");
-        cluster.query(
-                "CREATE ROLE reader; CREATE VIEW juniors AS SELECT * FROM staff WHERE id < 3; GRANT SELECT ON juniors TO reader");
+        String fileName = createViewOverDamagedFile(cluster);
         try (Connection reader = cluster.nodes().openConnection(0)) {
             LocalCluster.executeSql(reader, "SET ROLE reader");
             assertThatThrownBy(() -> LocalCluster.executeSql(reader, "SELECT id FROM juniors WHERE salary > 6999"))
@@ -110,8 +107,42 @@ class DamagedReplicaTest {
         cluster.nodes().getWorkerNames().forEach(cluster::waitUntilDiskMatchesMetadata);
     }
 
+    @Test
+    @KnownBug(id = "security-470", failure = "the outcome for a bound below the hidden maximum")
+    void firstReadOfALostFileDoesNotDependOnItsHiddenBounds(@TempDir Path root) throws Exception {
+        // The scrub of the shared cluster could report the loss before the first read.
+        try (StorageCluster unscrubbedCluster = StorageCluster.start(root, 3, Map.of());
+                Connection reader = unscrubbedCluster.nodes().openConnection(0)) {
+            createViewOverDamagedFile(unscrubbedCluster);
+            LocalCluster.executeSql(reader, "SET ROLE reader");
+            String outcomeAtMaximum = querySqlState(reader, "SELECT id FROM juniors WHERE salary > 7000");
+            assertThat(querySqlState(reader, "SELECT id FROM juniors WHERE salary > 6999"))
+                    .as("the outcome for a bound below the hidden maximum")
+                    .isEqualTo(outcomeAtMaximum);
+        }
+    }
+
+    private static String querySqlState(Connection connection, String sql) {
+        try {
+            LocalCluster.executeSql(connection, sql);
+            return "00000";
+        } catch (SQLException e) {
+            return e.getSQLState();
+        }
+    }
+
+    /** Returns the name of the damaged file, whose maximum salary of 7000 is in a row that the view juniors hides. */
+    private static String createViewOverDamagedFile(StorageCluster cluster) throws IOException, SQLException {
+        cluster.query(
+                "CREATE TABLE staff PARTITIONED BY (part) AS SELECT n % 2 AS part, n AS id, n * 1000 AS salary FROM generate_series(1, 7) n");
+        String fileName = damageAllReplicas(cluster, "staff");
+        cluster.query(
+                "CREATE ROLE reader; CREATE VIEW juniors AS SELECT * FROM staff WHERE id < 3; GRANT SELECT ON juniors TO reader");
+        return fileName;
+    }
+
     /** Returns the name of the file of the last partition of tableName. */
-    private static String damageAllReplicas(String tableName) throws IOException, SQLException {
+    private static String damageAllReplicas(StorageCluster cluster, String tableName) throws IOException, SQLException {
         long fileId = Long.parseLong(cluster.query("SELECT file_id FROM system.files WHERE table_name = '" + tableName
                         + "' ORDER BY partition DESC")
                 .getFirst());
