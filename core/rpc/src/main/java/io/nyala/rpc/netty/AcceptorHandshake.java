@@ -7,6 +7,7 @@ import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.proto.HandshakeMessage;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,10 @@ final class AcceptorHandshake extends Handshake {
     @Override
     public void channelActive(ChannelHandlerContext context) {
         Channel channel = context.channel();
-        Registration timer = transport.getControlLoop().schedule(transport.getSilenceTimeout(), context::close);
+        // The initiator's timeout expires first, so that its error names the cause.
+        Duration silenceTimeout = transport.getSilenceTimeout();
+        Duration timeout = HandshakeProbe.getHandshakeTimeout(silenceTimeout).plus(silenceTimeout);
+        Registration timer = transport.getControlLoop().schedule(timeout, context::close);
         transport.unverifiedChannels.addChannel(channel);
         deadline = () -> {
             timer.close();

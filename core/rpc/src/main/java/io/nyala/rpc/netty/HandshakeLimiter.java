@@ -17,6 +17,12 @@ final class HandshakeLimiter {
     /** After this time a handshake stops counting, so that frozen peers delay the others only briefly. */
     private static final Duration MAX_COUNTED_TIME = Duration.ofSeconds(1);
 
+    /**
+     * MAX_COUNTED_TIME elapses in this many consecutive timers on the connection's event loop, about one per handshake
+     * step. An overloaded loop so delays further handshakes, instead of receiving 16 more each second.
+     */
+    private static final int TIMER_COUNT = 5;
+
     private final ControlLoop controlLoop;
     private final Queue<Supplier<CompletableFuture<Void>>> waitingHandshakes = new ArrayDeque<>();
     private int runningCount;
@@ -25,10 +31,14 @@ final class HandshakeLimiter {
         this.controlLoop = controlLoop;
     }
 
-    /** Thread-safe. handshake starts it, and returns a future of its end. */
-    void submitHandshake(Supplier<CompletableFuture<Void>> handshake) {
+    /** Thread-safe. handshake starts it on connectionLoop, and returns a future of its end. */
+    void submitHandshake(ControlLoop connectionLoop, Supplier<CompletableFuture<Void>> handshake) {
         controlLoop.execute(() -> {
-            waitingHandshakes.add(handshake);
+            waitingHandshakes.add(() -> {
+                CompletableFuture<Void> released = handshake.get().copy();
+                scheduleRelease(connectionLoop, released, TIMER_COUNT);
+                return released;
+            });
             startHandshakes();
         });
     }
@@ -36,14 +46,24 @@ final class HandshakeLimiter {
     private void startHandshakes() {
         while (runningCount < MAX_RUNNING_COUNT && !waitingHandshakes.isEmpty()) {
             runningCount++;
-            CompletableFuture<Void> released = waitingHandshakes.remove().get().copy();
-            controlLoop.schedule(MAX_COUNTED_TIME, () -> released.complete(null));
+            CompletableFuture<Void> released = waitingHandshakes.remove().get();
             released.thenRunAsync(
                     () -> {
                         runningCount--;
                         startHandshakes();
                     },
                     controlLoop);
+        }
+    }
+
+    private static void scheduleRelease(
+            ControlLoop connectionLoop, CompletableFuture<Void> released, int remainingTimerCount) {
+        if (remainingTimerCount == 0) {
+            released.complete(null);
+        } else if (!released.isDone()) {
+            connectionLoop.schedule(
+                    MAX_COUNTED_TIME.dividedBy(TIMER_COUNT),
+                    () -> scheduleRelease(connectionLoop, released, remainingTimerCount - 1));
         }
     }
 }

@@ -3,6 +3,7 @@ package io.nyala.rpc.netty;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.proto.HandshakeMessage;
 import io.nyala.rpc.protocol.ConnectionPool;
@@ -29,6 +30,15 @@ final class InitiatorHandshake extends Handshake {
         this.pool = pool;
     }
 
+    /** Probing starts only once TCP has connected, so a network that drops new connections still causes a silence timeout. */
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        ConnectionPool.Target controlTarget =
+                new ConnectionPool.Target(target.address(), target.incarnation(), Lane.CONTROL);
+        connection.startProbing(new HandshakeProbe(
+                () -> (NettyConnection) pool.findEstablishedConnection(controlTarget), transport.getSilenceTimeout()));
+    }
+
     @Override
     void handleMessage(Channel channel, HandshakeMessage message) {
         if (findProtocolVersion(message).isEmpty()) {
@@ -36,6 +46,7 @@ final class InitiatorHandshake extends Handshake {
                     .formatted(readProtocolRange(message), transport.protocolRange));
         } else if (!challenged) {
             challenged = true;
+            connection.recordChallenge();
             sendMessage(channel, createProof(INITIATOR_ROLE, identity, target.lane(), message.getNonce()));
         } else if (!message.getRefusal().isEmpty()) {
             failHandshake(message.getRefusal());

@@ -60,7 +60,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
     private volatile boolean waitingToConnect;
     private final CompletableFuture<Void> handshakeEnd = new CompletableFuture<>();
     private volatile int protocolVersion;
+    private volatile long lastPongNanos = System.nanoTime();
     private @Nullable Channel channel;
+    private @Nullable HandshakeProbe handshakeProbe;
 
     private long lastWriteNanos = System.nanoTime();
     private boolean decodedFrame;
@@ -76,7 +78,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
     void connectWhenAllowed(HandshakeLimiter limiter, Runnable connector) {
         waitingToConnect = true;
         addCloseListener(_ -> handshakeEnd.complete(null));
-        limiter.submitHandshake(() -> {
+        limiter.submitHandshake(loop.executor, () -> {
             waitingToConnect = false;
             connector.run();
             return handshakeEnd;
@@ -95,6 +97,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
         if (!isOpen()) {
             newChannel.close();
         }
+    }
+
+    /** Until recordChallenge, the pongs that probe observes end the peer's silence. Call on the event loop. */
+    void startProbing(HandshakeProbe probe) {
+        handshakeProbe = probe;
+    }
+
+    /** The acceptor's challenge follows all TLS work. The next step needs the lane's event loop, which no probe reaches. */
+    void recordChallenge() {
+        handshakeProbe = null;
+        silenceTimer.resetSilence();
+    }
+
+    void sendPing() {
+        enqueueFrame(WireFrame.createSignal(WireFrame.Kind.PING));
+    }
+
+    long getLastPongNanos() {
+        return lastPongNanos;
     }
 
     /** Records what the handshake has verified. */
@@ -224,11 +245,20 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
             ticking.set(false);
             return usage.isWatched() && !ticking.getAndSet(true);
         }
+        if (handshakeProbe != null && handshakeProbe.pollPong()) {
+            if (handshakeProbe.hasTimedOut()) {
+                close(Reason.SILENCE, handshakeProbe.describeTimeout());
+                return false;
+            }
+            silenceTimer.resetSilence();
+        }
         SilenceTimer.Action action = silenceTimer.addSilence(waitingToConnect ? 0 : stepNanos);
         if (action == SilenceTimer.Action.CLOSE) {
             close(Reason.SILENCE, silenceTimer.describeTimeout() + (peer == null ? HANDSHAKE_ADVICE : ""));
         } else if (action == SilenceTimer.Action.PING && peer != null) {
-            enqueueFrame(WireFrame.createSignal(WireFrame.Kind.PING));
+            sendPing();
+        } else if (action == SilenceTimer.Action.PING && handshakeProbe != null) {
+            handshakeProbe.sendPing();
         }
         return true;
     }
@@ -278,7 +308,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
             case MESSAGE, REQUEST -> routeMessage(frame);
             case RESPONSE, ERROR -> pendingRequests.completeRequest(frame);
             case PING -> enqueueFrame(WireFrame.createSignal(WireFrame.Kind.PONG));
-            case PONG -> {}
+            case PONG -> lastPongNanos = System.nanoTime();
         }
     }
 

@@ -239,7 +239,7 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
                 new NodeAddress(config.advertisedHost(), ((InetSocketAddress) serverChannel.localAddress()).getPort());
     }
 
-    /** The silence timeout bounds the whole handshake. */
+    /** The silence timeout and HandshakeProbe bound the whole handshake. */
     private static SslHandler configureTls(SslHandler handler) {
         handler.setHandshakeTimeoutMillis(0);
         return handler;

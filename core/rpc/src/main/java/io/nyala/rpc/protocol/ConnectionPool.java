@@ -64,6 +64,12 @@ public final class ConnectionPool {
         return connection != null && connection.isOpen();
     }
 
+    /** Returns the connection to target if its handshake has completed, and opens none. */
+    public @Nullable Connection findEstablishedConnection(Target target) {
+        Connection connection = connections.get(target);
+        return connection != null && connection.getProtocolVersion() != 0 ? connection : null;
+    }
+
     /** Closes the connections that have been idle for two minutes, as far as their lane has too many. Call once per SWEEP_INTERVAL. */
     public void closeIdleConnections() {
         Map<Lane, Set<PooledConnection>> connectionsByLane = new EnumMap<>(Lane.class);
