@@ -154,6 +154,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Shedding the role that overloads the cluster](shedding-by-owner.md)
 - [Failures that last](lasting-failures.md)
 - [A starting worker connects before it gets work](worker-start.md)
+- [Handshakes with a slow peer](slow-handshakes.md)
 - [Relays for the small streams of a wide exchange](exchange-relays.md)
 - [Resource groups](resource-groups.md)
 

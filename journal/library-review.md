@@ -14,7 +14,7 @@ the frame decoder and `SslHandler` were therefore checked by experiment, not aga
 | Writability | Nothing reads `isWritable`. That is by contract: rows have credits, topics have a window, and a response needs a request |
 | Flushes | One per connection and batch of frames; `strace` shows one system call per message and direction |
 | Allocator | The default one. Its settings were not varied |
-| Handshake timeout | Netty's is off, and the silence timeout covers TCP, TLS and the proof of the secret together |
+| Handshake timeout | Netty's is off, and the silence timeout and [a probe](slow-handshakes.md) cover TCP, TLS and the proof of the secret |
 | Peer verification | The connecting side verifies the chain and the host name. That relied on a default that is new in 4.2, and is now explicit |
 | Frames before authentication | A length above 1 KiB closes the connection before its content arrives. This had no test |
 | Shutdown | Payloads that are queued, sent or dropped are all released. This had no test |
