@@ -24,7 +24,10 @@ public final class Failures {
     static Failure classifyError(Throwable error, String localName, String queryId) {
         NyalaException exception = NyalaException.from(error);
         if (exception instanceof ReplicaFailureException replica) {
+            // Either end of a silent connection may be the faulty one.
+            String readerPrefix = isCausedBySilence(replica) ? "worker " + localName + " " : "";
             return createFailure(Failure.Kind.REPLICA, replica.getWorkerName(), exception).toBuilder()
+                    .setMessage(readerPrefix + replica.getMessage())
                     .setFileId(replica.getFileId())
                     .build();
         }
