@@ -49,3 +49,8 @@ Builds copy whole files of the second table through the cache of remote files. R
 They take 33 to 41% of the query threads' time without rollups, so no choice of rollups gives more than three times the rate.
 
 `mode_mix` took 0.22 of its scan's time with 7 rows per group, and `top_depots` 0.13 with 12. The former's profile is flat: 31% decoding, 24% the join and 21% the aggregate.
+
+## The rate on three workers
+
+On `af3e5094`, saturation gave 1.13, 1.27 and 1.17 times the rate, against an aim of 1.25. The compilers were still improving both sides, and each run without rollups came second.
+At a fixed rate the workers' time fell by 1.32, 1.31 and 1.19 times, and that of the query threads by 1.41 to 1.54. Five queries timed out in that slice's warm-up, and 9,354 in the overloaded warm-up of the other.

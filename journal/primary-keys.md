@@ -59,6 +59,7 @@ The table had 59 to 218 data files, and the query took 52 to 69 ms, at a load av
 
 On commit `68452ec4`, with 80% of the keys among the first 6 million, the same rate had medians of 0.15 to 0.30 s, 58 to 222 files, queries of 33 to 107 ms, and exact totals. In the first six minutes, at a load average of 40,
 the maximum was 1.9 s, during a compilation on the same cores. At 119 to 142, 8 statements took 2 to 2.6 s.
+On `dff88f46`, without other work on those four cores, the slowest of 1,200 took 0.78 s, although the load average reached 181, and the totals were exact. The upsert itself had not been changed, so we attribute the 8 to the shared cores.
 
 One insert of a random key into an unsorted partition of 30 million rows took 0.17 to 0.35 s.
 
