@@ -276,9 +276,11 @@ public final class ExternalScanCommand implements Callable<Integer> {
                 double nativeMillis = 0;
                 double externalMillis = 0;
                 for (String sql : data.suite().readQueries().values()) {
-                    TimedResult expected = TimedResult.runQuery(nativeSession, sql);
+                    TimedResult expected =
+                            TimedResult.runQuery(nativeSession, sql).sortValues();
                     nativeMillis += expected.elapsedMillis();
                     externalMillis += TimedResult.runQuery(externalSession, sql)
+                            .sortValues()
                             .checkValues(expected.values())
                             .elapsedMillis();
                 }

@@ -23,6 +23,11 @@ record TimedResult(List<String> values, double elapsedMillis) {
         return new TimedResult(values, (System.nanoTime() - startNanos) / 1e6);
     }
 
+    /** For a query whose ORDER BY leaves ties. */
+    TimedResult sortValues() {
+        return new TimedResult(values.stream().sorted().toList(), elapsedMillis);
+    }
+
     TimedResult checkValues(List<String> expectedValues) {
         if (!values.equals(expectedValues)) {
             throw new IllegalStateException("a query returned %s instead of %s".formatted(values, expectedValues));
