@@ -48,7 +48,10 @@ public final class ReplicaCopier {
     private static final int MAX_CONCURRENT_COPIES = 8;
 
     /** A small file takes a round trip and an fsync, and concurrent fsyncs share one commit of the file system's journal. */
-    private static final int MAX_CONCURRENT_REPAIRS = 32;
+    private static final int MAX_REPAIR_DOWNLOADS = 32;
+
+    /** Files of one size finish together. The next ones are downloaded during their fsyncs, since the throttle grants no credit for that time. */
+    private static final int MAX_CONCURRENT_REPAIRS = 2 * MAX_REPAIR_DOWNLOADS;
 
     private static final Duration BASE_COPY_TIMEOUT = Duration.ofMinutes(2);
 
@@ -73,6 +76,7 @@ public final class ReplicaCopier {
     private final Executor writeExecutor = ThreadPools.createOnDemandPool("storage-copy", MAX_CONCURRENT_COPIES);
 
     private final Semaphore repairPermits = new Semaphore(MAX_CONCURRENT_REPAIRS, true);
+    private final Semaphore repairDownloadPermits = new Semaphore(MAX_REPAIR_DOWNLOADS, true);
 
     private final AtomicBoolean hasRepairedFile = new AtomicBoolean();
 
@@ -367,8 +371,7 @@ public final class ReplicaCopier {
             return false;
         }
         checkFreeSpace(file.sizeBytes());
-        Download download = downloader.downloadFile(
-                file, request.getSourceNamesList(), throttle, request.getPlacementGroup(), System.nanoTime());
+        Download download = downloadFile(file, request, throttle);
         Disk disk = replicas.getDisks().getDisk(download.path());
         try {
             disk.runAction(() -> DurableFiles.syncPath(download.path()));
@@ -381,6 +384,21 @@ public final class ReplicaCopier {
         disk.runAction(
                 () -> ChecksumFiles.saveChecksums(disk.getDirectory().getPath(file.fileId()), download.checksums()));
         return true;
+    }
+
+    private Download downloadFile(FileIdentity file, CopyRequest request, Throttle throttle) {
+        long requestNanos = System.nanoTime();
+        if (request.getIsRepair()) {
+            repairDownloadPermits.acquireUninterruptibly();
+        }
+        try {
+            return downloader.downloadFile(
+                    file, request.getSourceNamesList(), throttle, request.getPlacementGroup(), requestNanos);
+        } finally {
+            if (request.getIsRepair()) {
+                repairDownloadPermits.release();
+            }
+        }
     }
 
     /**
