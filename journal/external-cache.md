@@ -82,3 +82,24 @@ One worker with four cores and an 8 GB heap read the same files as native tables
 | 5 | 15.83 s | 14.89 s |
 
 The difference is query 9, with 2.60 s against 1.49 s; its plans were not compared. The worst ratio is that of query 16, with 0.16 s against 0.19 s.
+
+### On an idle machine
+
+`bin/benchmark external-scans` replaces the scripts. Its first version ran the proxy in the benchmark's JVM, on the worker's three cores, and gave 37 to 44% of 781 to 986 MB/s at a load average of 68.
+As in the runs above, the proxy now shares the store's core. That frees the worker's cores, and also lowers the store's bandwidth: 51 to 85% of 520 to 742 MB/s on the same busy machine.
+So the share depends on the cores of both sides. The scan code did not change.
+
+On an idle 32-core AMD EPYC, in percent of the store's bandwidth, each run in a new JVM after three warm-up scans:
+
+| Worker's cores | Commit | All columns | Query 6 |
+|---|---|---|---|
+| 3 | `aa4a8a75` | 79, 66, 64; 70, 75, 66; 73, 74, 74 | 61, 54, 59; 63, 59, 55; 65, 63, 72 |
+| 8 | `aa4a8a75` | 74, 74, 92; 65, 73, 71; 68, 71, 77 | 65, 58, 62; 63, 57, 58; 65, 61, 46 |
+| 8 | `aa4a8a75` and later changes elsewhere | 72, 72, 72; 76, 78, 71; 86, 66, 73 | 59, 64, 64; 56, 55, 54; 48, 64, 71 |
+
+The median of each run is at least 55%, but two of the 54 scans are below 50%. The store's own bandwidth varied from 500 to 784 MB/s.
+The wide scan uses about 3 cores: 55% in query threads, half of that for Snappy, and 21% for downloads, of which the writes to the cache are the largest part.
+Snappy's decoder is level with the native library on text, and faster on numbers, so no cheap gain was found.
+
+Cached, the 22 queries took 6.4 to 7.7 s against 6.6 to 8.2 s on native tables: 0.93 to 0.97 in nine rounds. The first version of that comparison failed in the query with
+parts and their values (11), whose `ORDER BY` leaves ties. It now compares sorted values.

@@ -23,7 +23,7 @@ coordinator compares the workers' contents afterwards. Each worker says whether 
 A source is read again, for a copy or before a move takes it, only if its change time has moved or was under 2 s old. Workers that have a file but do not hold it still read it,
 since two files of one name and size might differ.
 
-**The aim of 200 MB/s is not met.** Of the remaining time, decompression has 32%, SHA-256 and CRCs about 10%, the kernel 10%, the sketch's hash 9% and the hash of strings 7%. Load labels depend on the last,
+**The aim of 200 MB/s was not met on these files.** Of the remaining time, decompression has 32%, SHA-256 and CRCs about 10%, the kernel 10%, the sketch's hash 9% and the hash of strings 7%. Load labels depend on the last,
 and stored sketches on the one before. One thread still inspects a whole file.
 
 **Dictionaries and the sketch.** A dictionary entry is now validated, hashed and tested once per chunk instead of once per batch, and the sketch's hash runs in loops that the compiler can vectorize.
@@ -71,3 +71,23 @@ Eight workers on four shared cores, tables of four partitions, one run each:
 
 The remaining profile is flat. Per table and worker: five fsyncs for the staging directory, and its listing. Per file: an fsync and a hash, the link, and six lookups of table formats for its directory.
 With twice the data of the 522 s, the fleet then took 408 s, of which the last 8,600 tables took 125 s.
+
+## On an idle machine
+
+`bin/benchmark import` on four cores of an idle AMD EPYC, at `aa4a8a75`, in MB/s per core. There were three runs; the first round of each cell is in parentheses.
+
+| Files | Copy | `MOVE` |
+|---|---|---|
+| 1.9 GB of uncompressed numbers (`--numbers --compression uncompressed --files 1 --rows 60000000`) | 350 to 408 (275 to 301) | 430 to 465 (366 to 424) |
+| 11 mixed columns, Snappy (`--files 6 --rounds 4`) | 177 to 201 (105 to 124) | 195 to 233 (188 to 221) |
+| The same, Zstandard | 139 to 165 (125 to 139) | 154 to 185 (154 to 165) |
+
+The original 56 MB/s was a `MOVE` of a file like the first, so the aim of 200 is met for it. It is marginal for Snappy, and missed for Zstandard, where a file's byte holds more values.
+A busy Xeon gave 120 to 150 for Snappy. Its profile of a copy: decompression 32%, the kernel 15%, SHA-256 12%, the sketch 6%, the hash of strings 5%.
+
+| Tried | Result |
+|---|---|
+| Reusing the vectors' arrays | Kept. Their allocation was 1.6% of the profile, which is below the noise of a timing |
+| Skipping hashes below the sketch's least bucket | 2.5 to 2.9 ns per value against 3.0, and no change in the profile. Dropped |
+| The sketch's hash in one loop | 4.5 ns. Dropped |
+| The native Snappy library | 3.7 against 4.2 ms for MD5 strings, but 3.6 against 3.0 for tracking numbers and slower for all numbers. Dropped |

@@ -58,7 +58,19 @@ These runs of `bin/benchmark refill` have three workers with 12 emulated hard di
 | Idle machine, with the second read; 30 queries a second, which saturate the disks. A third run reached its timeout | 326; 318 MB/s | 4.2, 6.6 s; 4.9, 5.5 s |
 | Four cores that count as 32, at a load average above 100; 10 queries a second | 668 MB/s | 620, 931 ms, of 131 and 196 queries |
 
-These rates are too high: the timer started some seconds after the copying, and `repair-rate` was 629 MB/s. The benchmark now counts from the worker's start, and has not been run since.
+These rates are too high: the timer started some seconds after the copying, and `repair-rate` was 629 MB/s. Counted from the worker's start, later runs gave 414 to 470 MB/s.
+
+The start was the wrong suspect: the rate from 10% to 90% of the bytes was no better. The 32 concurrent files have one size, so they finished together, and kept their permits during their fsyncs.
+Nothing was downloaded meanwhile, and the throttle grants no credit for idle time. Now 64 files are in progress, of which 32 download. Three runs per row, with 25 GB on an idle 32-core AMD EPYC:
+
+| | Queries a second | From 10% to 90%, MB/s | With the start | p99 before and during, ms |
+|---|---|---|---|---|
+| Before | 15 | 425, 502, 538 | 416, 502, 475 | 1,242 and 1,008; 800 and 894; 867 and 1,039 |
+| After | 15 | 628, 625, 596 | 528, 483, 565 | 1,497 and 1,124; 1,083 and 1,060; 991 and 1,067 |
+| After | 5 | 618, 494, 610 | 458, 421, 579 | 459 and 550; 391 and 561; 616 and 517, of only 36 queries before |
+
+The bound is `repair-rate`, 629 MB/s. The cause of the 494 was not recorded. In the run with 596, dirty pages rose from 2 to 4.6 GB before the rate dipped, so the real device had fallen behind.
+The emulator does not slow writes.
 
 ## Queries during a restoration
 
