@@ -12,6 +12,7 @@ They are not in the repository. Most ran at `1393e3da`, four at a time.
 | The recovery cases of `dbed90a` | 10 of 11 | The other passes with two more settings |
 | Its cases of values, formats and logins | 29 of 29 | |
 | The findings on `6e1d1183` | 35 of 35 | Two of them at their second run. Those two and the five that measure speed ran alone, at `deebf9e3` |
+| The bugs of answers, commits and loads, again at `19565e09` | 46 of 46 | |
 | Further variants, at `deebf9e3` | 15 of 15 | Variants that only set a duration or a processor count were not run |
 
 | Script | Why it did not pass |
@@ -51,8 +52,8 @@ and on four at `19565e09`. Those runs were cold and shared their cores, so their
 
 ## The JDK's file calls and Parquet
 
-The code since `6e1d1183` was read against the documented behaviour of `Files`, `Path`, `FileChannel` and `FileLock`, of the system calls in `LinuxFiles`, and of Parquet's encodings and page index.
-That behaviour came from the model's knowledge, not from opened sources, and both suspicions were then confirmed by a test.
+The code since `6e1d1183` was compared with JDK 25's `FileLock`, `UnixPath`, `UnixFileSystem.move`, `readAttributesIfExists`, `FileTreeWalker` and `transferTo`, and with `Encodings.md` and `PageIndex.md` of
+parquet-format. For the system calls in `LinuxFiles`, Bloom filters and field ids no source was opened.
 
 | Read | Finding |
 |---|---|
@@ -65,7 +66,7 @@ That behaviour came from the model's knowledge, not from opened sources, and bot
 pyarrow 25 also wrote 120 files with random encodings, codecs, page versions, page and dictionary sizes, page indexes, runs and NULL fractions. Each was queried as an external table, as an import
 and as a copy, before and after a `DELETE`. **All 8,640 filtered queries equal DuckDB's answers** over the Arrow table. Half of them ran on four workers with file parts, and included joins and groupings.
 
-The later changes of scans, plans, numerics and CSV parsing, up to `19565e09`, were read for wrong results. None was found.
+The later changes of scans, plans, numerics and CSV parsing, up to `5432dca2`, were read for wrong results. None was found.
 
 ## `LongScanOracleTest` with four threads
 
