@@ -50,6 +50,6 @@ Each range is the last three of five or seven alternating runs, at load averages
 A series at a load average of 160 gave 0.70 to 2.32 for `CREATE TABLE AS` and 1.20 to 2.04 for CSV.
 
 - **CSV.** The search for line ends now counts quotes by words, and quoted fields are copied by words. Their share of the Java samples fell from 28 to 16%, but the ratio's change was within the noise.
-  Encoding takes 25% of the rest and statistics 15%. Both search the least and greatest text, which is slow if all values share eight bytes.
+  Encoding now takes 25% and statistics 15%. Both search the least and greatest text, which is slow if all values share eight bytes.
 - **Results.** libpq alone needs 0.9 to 1.1 s, and DuckDB 0.12 s in all, so no server can reach 4 with `DataRow` messages.
   **A wrong first measurement** gave 2.3 to 4.9: DuckDB's `execute` streams on one core, and only `sql` uses all eight.
