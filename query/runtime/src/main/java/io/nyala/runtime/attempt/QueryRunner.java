@@ -93,7 +93,9 @@ public final class QueryRunner {
                 this::recordDemand,
                 Thread::startVirtualThread,
                 fileStore));
-        this.runtime = new AttemptRuntime(transport, membership, host, processorCount);
+        // A scan uses no more processors than the engine has threads.
+        this.runtime =
+                new AttemptRuntime(transport, membership, host, Math.min(processorCount, engine.getThreadCount()));
         this.spools = spools;
         AdmissionController admission = new AdmissionController(
                 MonotonicClock.SYSTEM, processorCount, () -> LoadMeter.isClusterSaturated(membership.getView()));
