@@ -52,6 +52,7 @@ No client is cut off from its worker, so [commit-52](../docs/known-issues.md) ca
 | 9 | `57cbd662` | 53 to 82 | 25 | 4,381 | 2,572 | 1 statement over 15 s |
 | 10 | `57cbd662` | 133 to 177 | 25 | 3,480 | 1,811 | 6 statements over 15 s |
 | 11 | `57cbd662` | 41 to 93 | 30 | 5,100 | 3,799 | Nothing |
+| 12, after the last code change | `529eeb42` | 19 to 43 | 32 | 6,890 | 4,184 | Nothing |
 
 Seed 1 was a short trial of the harness, and seed 7 the control without `fsync`. Seed 4 blocked each catalog replica's disk for 16 s after the fix of catalog-605: both leaders stepped down, and no write failed for it.
 
