@@ -38,7 +38,7 @@ The p99 misses the goal of 1.5 times. A read is refused after it has been planne
 
 ## Result on the fleet
 
-One run of `dff88f46`, with 70 queries/s beside 700. No query of the light role was refused. Three of its 4,778 got no answer; all were sent to one worker in the first 14 s, and the cause is unknown.
+One run of `dff88f46`, with 70 queries/s beside 700. No query of the light role was refused. Three of its 4,778 got no answer; all were sent to one worker, whose machine was lost during the run.
 Its p99 was 3.4 s against 0.86 s alone, which misses the goal. Each second the greedy role got 280 lookups, 147 dashboards and 25 drill-downs.
 
 The target load grows with the rate of starts, which the greedy role's cheap reads raise. A lower, fixed target should help the light role, but would keep throttling a role at a rate that the cluster sustains. Not tried.
