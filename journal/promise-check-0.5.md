@@ -62,5 +62,5 @@ Seed 1 was a short trial of the harness, and seed 7 the control without `fsync`.
 - **Run 10.** All six followed one power loss of three of five workers, while a test suite shared the four cores, and those workers needed 20 to 35 s to start. Five succeeded after 15.5 to 29 s, and a refresh failed after 16.1 s.
   Overload is the likely cause, but that was not proved.
 - **Two rules were wrong, and were changed after they had reported.** 40P01 is accepted where a `MERGE`, or an `UPDATE` before an upsert, overlaps an upsert of the same files. XX001 is accepted on a worker whose metadata disk returns EIO, as
-  [documented](../docs/recovery.md#disk-errors-and-corruption); in run 8 that failed nine statements within about a second. Three sessions give up after 4 to 6 s to create unknown outcomes, and their timeouts do not count as errors either.
+  [documented](../docs/recovery.md#disk-errors-and-corruption); in run 8 that failed nine statements within about a second. Three sessions give up after 4 to 6 s to create unknown outcomes, and their timeouts do not count as errors either. A second reader compared the three exemptions with the docs. They cover only errors, and a write that timed out still counts as unknown; the one for 40P01 tests for an overlap, not for a cycle.
 - **A misleading message.** While a worker's metadata disk blocks, its own statements fail after 12 s with 57P03, and the message blames the catalog and the witnesses. Other coordinators are unaffected.
