@@ -30,6 +30,8 @@ class DividedFileFaultTest {
                 0,
                 "CREATE TABLE readings AS SELECT id FROM generate_series(1, %d) id ORDER BY id".formatted(ROW_COUNT));
         cluster.nodes.executeSql(0, "DELETE FROM readings WHERE id % " + DELETED_ID_MODULUS + " = 0");
+        // The file sizes vary between runs. Without check_benefits, files below one row group are divided too.
+        cluster.nodes.executeSql(0, "ALTER ROLE admin SET disabled_optimizer_rules = 'check_benefits'");
         try (Connection connection = cluster.openSession(0)) {
             assertThat(LocalCluster.executeSql(connection, "EXPLAIN ANALYZE " + QUERY)
                             .toString())
