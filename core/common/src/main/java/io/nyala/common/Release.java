@@ -3,7 +3,7 @@ package io.nyala.common;
 /** Identifies this release. */
 public final class Release {
     /** The version in pom.xml, without its suffix. */
-    public static final String VERSION = "0.5.0";
+    public static final String VERSION = "0.6.0";
 
     private Release() {}
 }
