@@ -24,9 +24,6 @@ public final class PgServer implements AutoCloseable {
     private static final int ACCEPT_BACKLOG = 1024;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-    /** Planning recurses once per join, set operation and subquery. Only the pages that are used take memory. */
-    private static final long REQUEST_STACK_BYTES = 64 << 20;
-
     private final ServerSocket serverSocket;
     private final ConnectionRegistry registry;
     private final StartupHandler startupHandler;
@@ -38,11 +35,8 @@ public final class PgServer implements AutoCloseable {
 
     private final PauseCounter pauseCounter = new PauseCounter();
 
-    private final Executor requestExecutor = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .daemon()
-            .stackSize(REQUEST_STACK_BYTES)
-            .name("pgwire-request-", 0)
-            .factory());
+    private final Executor requestExecutor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("pgwire-request-", 0).factory());
 
     private PgServer(
             ServerSocket serverSocket,

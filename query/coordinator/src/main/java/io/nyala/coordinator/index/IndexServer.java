@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.nyala.common.Futures;
+import io.nyala.common.ServiceSteps;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.execution.index.IndexSource;
 import io.nyala.execution.index.Postings;
@@ -223,13 +224,8 @@ public final class IndexServer {
     private <T> void registerHandler(int messageType, Parser<T> parser, Function<T, MessageLite> handler) {
         cluster.transport().registerHandler(messageType, message -> {
             T request = Payloads.parse(parser, message.getPayload());
-            Thread.startVirtualThread(() -> {
-                try {
-                    message.respond(handler.apply(request));
-                } catch (RuntimeException e) {
-                    message.respondWithError(e);
-                }
-            });
+            Thread.startVirtualThread(() ->
+                    ServiceSteps.runStep(() -> message.respond(handler.apply(request)), message::respondWithError));
         });
     }
 }

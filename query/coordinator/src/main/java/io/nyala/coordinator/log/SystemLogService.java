@@ -1,6 +1,8 @@
 package io.nyala.coordinator.log;
 
+import io.nyala.common.FatalErrors;
 import io.nyala.common.NyalaException;
+import io.nyala.common.ServiceSteps;
 import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.coordinator.session.SessionServices;
@@ -35,10 +37,6 @@ public final class SystemLogService implements AutoCloseable {
 
     private static final int WRITES_PER_ROUND = 4;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
-
-    private interface Task {
-        void run() throws IOException;
-    }
 
     private final SessionServices services;
     private final RpcTransport transport;
@@ -127,17 +125,15 @@ public final class SystemLogService implements AutoCloseable {
 
     /** Logs only the first of consecutive failures as a warning. */
     private static void scheduleTask(
-            ScheduledExecutorService executor, SystemLog log, Duration period, String verb, Task task) {
+            ScheduledExecutorService executor, SystemLog log, Duration period, String verb, ServiceSteps.Step task) {
         AtomicBoolean isFailing = new AtomicBoolean();
-        Runnable guardedTask = () -> {
-            try {
-                task.run();
-                isFailing.set(false);
-            } catch (IOException | RuntimeException | OutOfMemoryError e) {
-                LOG.atLevel(isFailing.getAndSet(true) ? Level.DEBUG : Level.WARN)
-                        .log("Cannot {} the records of system.{}: {}", verb, log.name(), e.toString());
-            }
-        };
+        Runnable guardedTask = FatalErrors.wrapEssential(() -> ServiceSteps.runStep(
+                () -> {
+                    task.run();
+                    isFailing.set(false);
+                },
+                failure -> LOG.atLevel(isFailing.getAndSet(true) ? Level.DEBUG : Level.WARN)
+                        .log("Cannot {} the records of system.{}: {}", verb, log.name(), failure.toString())));
         var _ = executor.scheduleWithFixedDelay(guardedTask, period.toNanos(), period.toNanos(), TimeUnit.NANOSECONDS);
     }
 }

@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 public final class SpillManager implements AutoCloseable {
     private static final long CLOSE_TIMEOUT_SECONDS = 3;
     private static final int MIN_IO_THREAD_COUNT = 2;
-    private static final long STACK_BYTES = 8 << 20;
 
     final SpillConfig config;
     final DiskWatchdog watchdog;
@@ -148,7 +147,6 @@ public final class SpillManager implements AutoCloseable {
         return Thread.ofPlatform()
                 .name(namePrefix, 0)
                 .daemon()
-                .stackSize(STACK_BYTES)
                 .priority(Thread.MIN_PRIORITY)
                 .factory();
     }

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
-    /** Compiling a fragment recurses once per plan node. Only the pages that are used take memory. */
-    private static final long STACK_BYTES = 64 << 20;
-
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final int threadCount;
@@ -147,7 +144,7 @@ public final class TaskScheduler implements AutoCloseable {
 
         @SuppressWarnings("ThreadPriorityCheck")
         PoolThread(int index) {
-            super(null, null, "query-" + index, STACK_BYTES);
+            super("query-" + index);
             setDaemon(true);
             // Lets the threads that pass messages preempt this one. See journal/jvm-options.md.
             setPriority(MIN_PRIORITY);

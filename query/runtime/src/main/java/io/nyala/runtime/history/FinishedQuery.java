@@ -1,6 +1,7 @@
 package io.nyala.runtime.history;
 
 import io.nyala.common.NyalaException;
+import io.nyala.common.ServiceSteps;
 import io.nyala.plan.PlanPrinter;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryRecord;
@@ -56,8 +57,11 @@ public final class FinishedQuery {
     public QueryRecord createRecord() {
         return Optional.ofNullable(detail)
                 .map(SoftReference::get)
-                .map(slowQuery ->
-                        record.toBuilder().setProfile(formatProfile(slowQuery)).build())
+                .map(slowQuery -> ServiceSteps.callStep(
+                        () -> formatProfile(slowQuery),
+                        failure -> "The profile cannot be printed: "
+                                + NyalaException.from(failure).getMessage()))
+                .map(profile -> record.toBuilder().setProfile(profile).build())
                 .orElse(record);
     }
 

@@ -1,7 +1,9 @@
 package io.nyala.coordinator.statement.external;
 
 import io.nyala.common.ErrorKind;
+import io.nyala.common.FatalErrors;
 import io.nyala.common.NyalaException;
+import io.nyala.common.ServiceSteps;
 import io.nyala.common.ThreadPools;
 import io.nyala.coordinator.session.MaintenanceTransaction;
 import io.nyala.coordinator.session.SessionServices;
@@ -35,10 +37,16 @@ public final class RefreshScheduler implements AutoCloseable {
     private final Set<Integer> runningIds = ConcurrentHashMap.newKeySet();
     private final Map<Integer, String> errorsById = new ConcurrentHashMap<>();
 
+    // The following fields are confined to thread.
+    private final Map<Integer, Long> startNanosById = new HashMap<>();
+    private Map<Integer, Duration> intervalsById = Map.of();
+    private long listedVersion;
+    private long pollCount;
+
     public RefreshScheduler(SessionServices services, String localName) {
         this.services = services;
         this.localName = localName;
-        thread = Thread.ofVirtual().name("external-schedule").start(this::runPolls);
+        thread = Thread.ofVirtual().name("external-schedule").start(FatalErrors.wrapEssential(this::runPolls));
     }
 
     /** Returns the number of this worker's tables and schemas whose last scheduled refresh has failed. */
@@ -53,36 +61,37 @@ public final class RefreshScheduler implements AutoCloseable {
     }
 
     private void runPolls() {
-        Map<Integer, Duration> intervalsById = Map.of();
-        Map<Integer, Long> startNanosById = new HashMap<>();
-        long listedVersion = 0;
-        for (long pollCount = 0; ; pollCount++) {
+        while (true) {
             try {
                 Thread.sleep(POLL_INTERVAL);
             } catch (InterruptedException _) {
                 return;
             }
-            MetadataSnapshot snapshot = services.metadata().getSnapshot();
-            if (snapshot.getVersion() != listedVersion
-                    && pollCount % (1 + snapshot.getRelations().size() / RELATIONS_PER_POLL) == 0) {
-                intervalsById = findIntervals(snapshot);
-                listedVersion = snapshot.getVersion();
-                startNanosById.keySet().retainAll(intervalsById.keySet());
-                errorsById.keySet().retainAll(intervalsById.keySet());
-            }
-            long nowNanos = System.nanoTime();
-            intervalsById.forEach((objectId, interval) -> {
-                if (nowNanos - startNanosById.getOrDefault(objectId, nowNanos - interval.toNanos())
-                        >= interval.toNanos()) {
-                    startNanosById.put(objectId, nowNanos);
-                    if (!isOwner(objectId)) {
-                        errorsById.remove(objectId);
-                    } else if (runningIds.add(objectId)) {
-                        executor.execute(() -> refreshObject(objectId));
-                    }
-                }
-            });
+            ServiceSteps.runStep(
+                    this::startDueRefreshes, failure -> LOG.warn("Cannot schedule refreshes: {}", failure.toString()));
         }
+    }
+
+    private void startDueRefreshes() {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        if (pollCount++ % (1 + snapshot.getRelations().size() / RELATIONS_PER_POLL) == 0
+                && snapshot.getVersion() != listedVersion) {
+            intervalsById = findIntervals(snapshot);
+            listedVersion = snapshot.getVersion();
+            startNanosById.keySet().retainAll(intervalsById.keySet());
+            errorsById.keySet().retainAll(intervalsById.keySet());
+        }
+        long nowNanos = System.nanoTime();
+        intervalsById.forEach((objectId, interval) -> {
+            if (nowNanos - startNanosById.getOrDefault(objectId, nowNanos - interval.toNanos()) >= interval.toNanos()) {
+                startNanosById.put(objectId, nowNanos);
+                if (!isOwner(objectId)) {
+                    errorsById.remove(objectId);
+                } else if (runningIds.add(objectId)) {
+                    executor.execute(() -> refreshObject(objectId));
+                }
+            }
+        });
     }
 
     private static Map<Integer, Duration> findIntervals(MetadataSnapshot snapshot) {
@@ -108,27 +117,37 @@ public final class RefreshScheduler implements AutoCloseable {
 
     private void refreshObject(int objectId) {
         try {
-            MaintenanceTransaction.runStatement(services, context -> {
-                MetadataSnapshot snapshot = context.getScope().getSnapshot();
-                snapshot.findTable(objectId).ifPresent(table -> ExternalCommand.refreshTable(context, table, false));
-                ExternalSchemas.findDefinition(snapshot, objectId)
-                        .ifPresent(definition -> ExternalSchemas.synchronizeNames(
-                                context, snapshot.findSchema(objectId).orElseThrow(), definition));
-            });
-            errorsById.remove(objectId);
-        } catch (RuntimeException e) {
-            NyalaException error = NyalaException.from(e);
-            if (!error.hasKind(ErrorKind.CONFLICT)
-                    && !error.getMessage().equals(errorsById.put(objectId, error.getMessage()))) {
-                MetadataSnapshot snapshot = services.metadata().getSnapshot();
-                String name = snapshot.findTable(objectId)
-                        .map(table -> snapshot.getSchemaName(table) + "." + table.getName())
-                        .or(() -> snapshot.findSchema(objectId).map(Schema::name))
-                        .orElse("a dropped object");
-                LOG.warn("Could not refresh {}: {}", name, error.getMessage(), error.hasKind(ErrorKind.BUG) ? e : null);
-            }
+            ServiceSteps.runStep(() -> runRefresh(objectId), failure -> recordFailure(objectId, failure));
         } finally {
             runningIds.remove(objectId);
+        }
+    }
+
+    private void runRefresh(int objectId) {
+        MaintenanceTransaction.runStatement(services, context -> {
+            MetadataSnapshot snapshot = context.getScope().getSnapshot();
+            snapshot.findTable(objectId).ifPresent(table -> ExternalCommand.refreshTable(context, table, false));
+            ExternalSchemas.findDefinition(snapshot, objectId)
+                    .ifPresent(definition -> ExternalSchemas.synchronizeNames(
+                            context, snapshot.findSchema(objectId).orElseThrow(), definition));
+        });
+        errorsById.remove(objectId);
+    }
+
+    private void recordFailure(int objectId, Throwable failure) {
+        NyalaException error = NyalaException.from(failure);
+        if (!error.hasKind(ErrorKind.CONFLICT)
+                && !error.getMessage().equals(errorsById.put(objectId, error.getMessage()))) {
+            MetadataSnapshot snapshot = services.metadata().getSnapshot();
+            String name = snapshot.findTable(objectId)
+                    .map(table -> snapshot.getSchemaName(table) + "." + table.getName())
+                    .or(() -> snapshot.findSchema(objectId).map(Schema::name))
+                    .orElse("a dropped object");
+            LOG.warn(
+                    "Could not refresh {}: {}",
+                    name,
+                    error.getMessage(),
+                    error.hasKind(ErrorKind.BUG) ? failure : null);
         }
     }
 }
