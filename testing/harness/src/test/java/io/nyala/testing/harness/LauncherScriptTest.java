@@ -2,7 +2,6 @@ package io.nyala.testing.harness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.File;
 import java.io.IOException;
@@ -30,9 +29,9 @@ class LauncherScriptTest {
         String unwritablePath =
                 Files.createFile(release.resolve("file")).resolve("tls").toString();
 
-        assumeThat(runInGerman("mkdir", unwritablePath))
-                .as("the C library has translations")
-                .contains("kein Verzeichnis");
+        Prerequisite.require(
+                runInGerman("mkdir", unwritablePath).contains("kein Verzeichnis"),
+                "the translations of the C library, which bin/test installs");
         assertThat(runInGerman(release + "/bin/nyala", "certificate", "create", "--dir", unwritablePath, "localhost"))
                 .contains("Not a directory");
     }

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -15,11 +16,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Restarts every node in turn, as docs/operations.md describes, while a client writes and reads on another worker. */
 @Timeout(600)
@@ -37,16 +40,21 @@ class RollingRestartTest {
         }
     }
 
-    /** The property names bin/nyala of the previous release. Each restart then upgrades one node. */
-    @Test
-    @EnabledIfSystemProperty(
-            named = "nyala.earlierRelease",
-            matches = ".+",
-            disabledReason = "bin/test has not built the previous release")
-    void upgradesFromAnEarlierRelease(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+    /** The property lists bin/nyala of earlier releases, separated by colons. */
+    static Stream<String> listEarlierReleases() {
+        String commands = System.getProperty("nyala.earlierReleases", "");
+        Prerequisite.require(!commands.isEmpty(), "bin/test builds the earlier releases");
+        return Arrays.stream(commands.split(":", -1)).filter(command -> !command.isEmpty());
+    }
+
+    /** Each restart upgrades one node. */
+    @ParameterizedTest
+    @MethodSource("listEarlierReleases")
+    void upgradesFromAnEarlierRelease(String command, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
         PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4);
         ProcessBuilder builder = new ProcessBuilder(
-                        System.getProperty("nyala.earlierRelease"),
+                        command,
                         "cluster",
                         "start",
                         "--dir=" + directory,

@@ -2,7 +2,6 @@ package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.daemon.proto.WebUser;
@@ -70,7 +69,7 @@ class WebPageTest {
                 .map(directory -> Path.of(directory, "chromium"))
                 .filter(Files::isExecutable)
                 .findFirst();
-        assumeTrue(
+        Prerequisite.require(
                 chromium.isPresent() && Files.exists(scriptDirectory.resolve("node_modules")),
                 "bin/test installs the browser");
         String statementRow = "FROM system.queries WHERE text LIKE 'SELECT count(DISTINCT%'";

@@ -1,5 +1,6 @@
 package io.nyala.testing.lake;
 
+import io.nyala.testing.harness.Prerequisite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 
 /** A cluster that reaches a real S3 server through a FaultProxy. */
@@ -19,7 +19,7 @@ abstract class S3TestBase extends LakeTestBase {
     static FaultProxy proxy;
 
     static void startServers(int workerCount, String cacheSize) throws IOException {
-        Assumptions.assumeTrue(S3Server.findExecutable().isPresent(), "bin/test installs minio");
+        Prerequisite.require(S3Server.findExecutable().isPresent(), "bin/test installs minio");
         server = new S3Server(S3Server.findExecutable().orElseThrow(), root.resolve("minio"));
         proxy = new FaultProxy(server.getPort());
         startCluster(

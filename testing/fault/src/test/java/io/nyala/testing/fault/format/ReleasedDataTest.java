@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,7 +127,14 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"adoption/dbed90a", "adoption/6b86ebf", "adoption/6e1d118", "large-adoption/6b86ebf"})
+    @ValueSource(
+            strings = {
+                "adoption/dbed90a",
+                "adoption/6b86ebf",
+                "adoption/6e1d118",
+                "adoption/41c27de",
+                "large-adoption/6b86ebf"
+            })
     void aLogWithARecoveryFromAWorkerReplaysAsBefore(String archiveName, @TempDir Path root)
             throws IOException, SQLException {
         extractArchive(RELEASES.resolveSibling(archiveName + ".zip"), root);
@@ -199,9 +207,17 @@ class ReleasedDataTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"WORKERS", "CATALOG", "BACKUP"})
-    void keepsTheObjectsOfFeatureLevel6(MetadataSource source, @TempDir Path root) throws IOException, SQLException {
-        extractArchive(RELEASES.resolveSibling("objects/b926d8f.zip"), root);
+    @CsvSource({
+        "b926d8f, WORKERS",
+        "b926d8f, CATALOG",
+        "b926d8f, BACKUP",
+        "41c27de, WORKERS",
+        "41c27de, CATALOG",
+        "41c27de, BACKUP"
+    })
+    void keepsTheObjectsOfFeatureLevel6(String release, MetadataSource source, @TempDir Path root)
+            throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("objects/" + release + ".zip"), root);
         deleteOtherMetadata(root, source);
         try (LocalCluster cluster = startOnFreePorts(root);
                 Connection connection = cluster.openConnection(0);
@@ -216,6 +232,44 @@ class ReleasedDataTest {
             LocalCluster.executeSql(connection, "INSERT INTO shipments VALUES (101, 1, 1, 'code 101')");
             assertThat(formatRows(connection, "SELECT id FROM shipments WHERE code = 'code 101'"))
                     .isEqualTo("101\n");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WORKERS", "CATALOG", "BACKUP"})
+    void keepsDependentDefinitionsAndExternalTables(MetadataSource source, @TempDir Path root)
+            throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling("definitions/41c27de.zip"), root);
+        deleteOtherMetadata(root, source);
+        String location = "file://" + root.toRealPath().resolve("import");
+        // The archive's dropped table must not expire, and its settings name the directory in which it was written.
+        Map<String, String> settings = Map.of(
+                "deletion-grace-period",
+                "876000h",
+                "external-locations",
+                location,
+                "external-connections-file",
+                Files.createFile(root.resolve("connections")).toString());
+        try (LocalCluster cluster = startOnFreePorts(root, settings);
+                Connection connection = cluster.openConnection(0);
+                Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(0), "kim", "password of kim")) {
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+            assertThat(formatRows(kim, "SELECT id FROM freight.trips ORDER BY 1"))
+                    .isEqualTo("6\n9\n");
+
+            LocalCluster.executeSql(connection, "REFRESH MATERIALIZED VIEW freight.totals");
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+
+            LocalCluster.executeSql(
+                    connection, "ALTER EXTERNAL TABLE readings SET LOCATION '" + location + "/worker-1/readings'");
+            assertThat(formatRows(connection, "SELECT sum(sensor) FROM readings"))
+                    .isEqualTo("6\n");
+
+            // A backup holds no dropped table.
+            if (source != MetadataSource.BACKUP) {
+                LocalCluster.executeSql(connection, "UNDROP TABLE dropped");
+                assertThat(formatRows(kim, "SELECT id FROM dropped ORDER BY 1")).isEqualTo("2\n4\n");
+            }
         }
     }
 
@@ -403,6 +457,10 @@ class ReleasedDataTest {
     }
 
     private static LocalCluster startOnFreePorts(Path root) throws IOException {
+        return startOnFreePorts(root, Map.of());
+    }
+
+    private static LocalCluster startOnFreePorts(Path root, Map<String, String> settings) throws IOException {
         ClusterDirectory directory = new ClusterDirectory(root);
         ClusterSpec spec = directory.readSpec();
         PortReservation ports = Ports.reserveNodePorts(spec.nodes().size());
@@ -412,6 +470,6 @@ class ReleasedDataTest {
                 .toList();
         directory.writeSpec(
                 new ClusterSpec(spec.formatVersion(), nodes, spec.heapBytes(), spec.settings(), spec.bootstrapped()));
-        return LocalCluster.start(root, ports, WORKER_COUNT, 1, HEAP_BYTES, Map.of());
+        return LocalCluster.start(root, ports, WORKER_COUNT, 1, HEAP_BYTES, settings);
     }
 }

@@ -2,10 +2,10 @@ package io.nyala.testing.fault.history;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.testing.harness.Prerequisite;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +50,7 @@ class PowerLossTest {
             Disks.runCommand("mkfs.ext4", "-q", image, "2G");
             mountImage(image, volume);
         } catch (IOException e) {
-            abort("cannot mount an ext4 image: " + e.getMessage());
+            throw Prerequisite.createMissingException("the right to mount an ext4 image: " + e.getMessage());
         }
         List<DiskLoss> losses = new ArrayList<>();
         Path historyPath = root.resolve("history.jsonl");
