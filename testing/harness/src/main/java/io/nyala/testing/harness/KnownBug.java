@@ -21,6 +21,6 @@ public @interface KnownBug {
     /** A part of the message of the assertion that the bug violates. */
     String failure();
 
-    /** For a race that the test cannot force. No outcome of the test method then fails the build. */
+    /** For a race that the test cannot force. The test may then also pass. */
     boolean isIntermittent() default false;
 }

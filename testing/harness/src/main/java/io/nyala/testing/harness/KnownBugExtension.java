@@ -25,13 +25,11 @@ final class KnownBugExtension implements TestExecutionExceptionHandler, AfterTes
         if (error == null) {
             if (!bug.isIntermittent()) {
                 throw new AssertionError("known bug " + bug.id()
-                        + " no longer shows; remove @KnownBug and the entry in the README's known issues");
+                        + " no longer shows; remove @KnownBug and the entry in the known issues");
             }
         } else if (error instanceof AssertionError
                 && String.valueOf(error.getMessage()).contains(bug.failure())) {
             throw new TestAbortedException("known bug " + bug.id() + " shows", error);
-        } else if (bug.isIntermittent()) {
-            throw new TestAbortedException("the test of intermittent bug " + bug.id() + " was inconclusive", error);
         } else {
             throw new AssertionError(
                     "the test of known bug %s did not fail at the assertion \"%s\", but with %s"

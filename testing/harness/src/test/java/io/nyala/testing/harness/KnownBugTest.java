@@ -55,7 +55,7 @@ class KnownBugTest {
     }
 
     @Test
-    void acceptsOnlyTheStatedFailureUnlessTheBugIsIntermittent() {
+    void acceptsOnlyTheStatedFailure() {
         Map<String, TestExecutionResult.Status> statuses = EngineTestKit.engine("junit-jupiter")
                 .selectors(selectClass(Examples.class))
                 .execute()
@@ -73,6 +73,6 @@ class KnownBugTest {
                         "throwsException()", FAILED,
                         "passes()", FAILED,
                         "passesIntermittently()", SUCCESSFUL,
-                        "timesOutIntermittently()", ABORTED));
+                        "timesOutIntermittently()", FAILED));
     }
 }
