@@ -35,6 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster implements AutoCloseable {
     public static final String HEALTH = "health";
+
+    /** Settings for a test that counts files or metadata versions, to which the loads of the system logs would add. */
+    public static final Map<String, String> WITHOUT_SYSTEM_LOGS =
+            Map.of(DaemonSetting.QUERY_HISTORY_DAYS.key(), "0", DaemonSetting.AUDIT_LOG_DAYS.key(), "0");
+
     private static final long DEFAULT_HEAP_BYTES = 1L << 30;
 
     private final ClusterDirectory directory;
@@ -90,10 +95,6 @@ public final class LocalCluster implements AutoCloseable {
                 DaemonSetting.PARENT_PID.key(),
                 Long.toString(ProcessHandle.current().pid()));
         allSettings.putIfAbsent(DaemonSetting.WARM_UP_ROUNDS.key(), "0");
-        // Tests count files and versions, to which the loads of the history would add.
-        allSettings.putIfAbsent(DaemonSetting.QUERY_HISTORY_DAYS.key(), "0");
-        allSettings.putIfAbsent(DaemonSetting.AUTOMATIC_ROLLUP_SPACE.key(), "0");
-        allSettings.putIfAbsent(DaemonSetting.AUDIT_LOG_DAYS.key(), System.getProperty("nyala.auditLogDays", "0"));
         return new LocalCluster(
                 root,
                 ports,
