@@ -66,7 +66,13 @@ public enum Feature {
     /** Commits may record the sequence numbers of producers, and tables may have a retention period. */
     STREAMING_APPENDS(6),
     /** An adoption derives missing column sketches from the published statistics. */
-    SEEDED_SKETCHES(6);
+    SEEDED_SKETCHES(6),
+    /** A SQL function stores the form of its body and the values of its literals. */
+    BOUND_FUNCTION_BODIES(7),
+    /** A commit may verify the dependents of a function or relation, and the names of rollups and indexes. */
+    DEPENDENT_KEYS(7),
+    /** A rollup without keys stores no group for a file without matching rows. Coordinators use such rollups only then. */
+    EMPTY_ROLLUP_ENTRIES(7);
 
     private final int level;
 
