@@ -72,7 +72,9 @@ public enum Feature {
     /** A commit may verify the dependents of a function or relation, and the names of rollups and indexes. */
     DEPENDENT_KEYS(7),
     /** A rollup without keys stores no group for a file without matching rows. Coordinators use such rollups only then. */
-    EMPTY_ROLLUP_ENTRIES(7);
+    EMPTY_ROLLUP_ENTRIES(7),
+    /** The undo log stores the definition of a materialized view when its populated state changes. */
+    MATERIALIZED_STATE_HISTORY(7);
 
     private final int level;
 
