@@ -8,6 +8,7 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.parquet.write.WrittenFile;
+import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
@@ -57,12 +58,15 @@ final class TestFiles {
         List<ColumnReader> readers = IntStream.range(0, types.size())
                 .mapToObj(index -> new ColumnReader(columns.get(index), types.get(index)))
                 .toList();
+        ArrayPool pool = new ArrayPool();
+        readers.forEach(column -> column.setArrayPool(pool));
         BatchFileReader reader = new BatchFileReader(input, footer.rowGroups(), readers);
         List<List<Object>> rows = new ArrayList<>();
         for (Batch batch = reader.readBatch(); batch != null; batch = reader.readBatch()) {
             for (int row = 0; row < batch.rowCount(); row++) {
                 rows.add(batch.getRow(types, row));
             }
+            pool.recycleArrays();
         }
         return rows;
     }

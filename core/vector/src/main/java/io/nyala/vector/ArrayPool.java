@@ -1,7 +1,9 @@
 package io.nyala.vector;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 
@@ -16,10 +18,18 @@ public final class ArrayPool {
 
     private static final long MAX_RETAINED_BYTES = 1 << 20;
 
+    /** With assertions, as in tests, every array is too long and holds extreme values, also once it is recycled. */
+    private static final boolean POISONS_ARRAYS = ArrayPool.class.desiredAssertionStatus();
+
+    private static final int EXCESS_LENGTH = POISONS_ARRAYS ? 7 : 0;
+
     private final long maxRetainedBytes;
-    private final TypedArrays<long[]> longs = new TypedArrays<>(long[]::new, array -> array.length, Long.BYTES);
-    private final TypedArrays<int[]> ints = new TypedArrays<>(int[]::new, array -> array.length, Integer.BYTES);
-    private final TypedArrays<double[]> doubles = new TypedArrays<>(double[]::new, array -> array.length, Double.BYTES);
+    private final TypedArrays<long[]> longs = new TypedArrays<>(
+            long[]::new, array -> array.length, Long.BYTES, array -> Arrays.fill(array, Long.MAX_VALUE));
+    private final TypedArrays<int[]> ints = new TypedArrays<>(
+            int[]::new, array -> array.length, Integer.BYTES, array -> Arrays.fill(array, Integer.MAX_VALUE));
+    private final TypedArrays<double[]> doubles = new TypedArrays<>(
+            double[]::new, array -> array.length, Double.BYTES, array -> Arrays.fill(array, Double.NaN));
     private long retainedBytes;
 
     public ArrayPool() {
@@ -60,17 +70,17 @@ public final class ArrayPool {
 
     /** Allows all arrays that have been taken to be taken again. No user may read them afterwards. */
     public void recycleArrays() {
-        longs.takenCount = 0;
-        ints.takenCount = 0;
-        doubles.takenCount = 0;
+        longs.recycleArrays();
+        ints.recycleArrays();
+        doubles.recycleArrays();
     }
 
     /** Transfers the ownership of all arrays to their users. */
     public void detachArrays() {
-        recycleArrays();
         longs.arrays.clear();
         ints.arrays.clear();
         doubles.arrays.clear();
+        recycleArrays();
         retainedBytes = 0;
     }
 
@@ -84,24 +94,36 @@ public final class ArrayPool {
         private final IntFunction<T> allocator;
         private final ToIntFunction<T> lengthReader;
         private final long entryBytes;
+        private final Consumer<T> poisoner;
         private int takenCount;
 
-        TypedArrays(IntFunction<T> allocator, ToIntFunction<T> lengthReader, long entryBytes) {
+        TypedArrays(IntFunction<T> allocator, ToIntFunction<T> lengthReader, long entryBytes, Consumer<T> poisoner) {
             this.allocator = allocator;
             this.lengthReader = lengthReader;
             this.entryBytes = entryBytes;
+            this.poisoner = poisoner;
+        }
+
+        void recycleArrays() {
+            if (POISONS_ARRAYS) {
+                arrays.stream().limit(takenCount).forEach(poisoner);
+            }
+            takenCount = 0;
         }
 
         T takeArray(int minLength) {
             boolean hasArray = takenCount < arrays.size();
             int oldLength = hasArray ? lengthReader.applyAsInt(arrays.get(takenCount)) : 0;
             if (!hasArray || oldLength < minLength) {
-                long newLength = (long) minLength + oldLength / 8;
+                long newLength = (long) minLength + oldLength / 8 + EXCESS_LENGTH;
                 long newRetainedBytes = retainedBytes + (newLength - oldLength) * entryBytes;
                 if (newRetainedBytes >= maxRetainedBytes) {
                     return allocator.apply(minLength);
                 }
                 T array = allocator.apply((int) newLength);
+                if (POISONS_ARRAYS) {
+                    poisoner.accept(array);
+                }
                 if (hasArray) {
                     arrays.set(takenCount, array);
                 } else {

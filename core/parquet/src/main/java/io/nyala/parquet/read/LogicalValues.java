@@ -21,7 +21,6 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
-import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -110,10 +109,13 @@ final class LogicalValues {
 
     private static LongVector scaleIntegers(ScalarType scalar, LongVector vector) {
         long[] values = vector.values();
-        switch (scalar.format()) {
-            case UNSIGNED_32 -> Arrays.setAll(values, row -> values[row] & 0xFFFF_FFFFL);
-            case MILLISECONDS -> Arrays.setAll(values, row -> Math.multiplyExact(values[row], 1000));
-            default -> Arrays.setAll(values, row -> Math.floorDiv(values[row], 1000));
+        // The array may be from a pool, with arbitrary values after the last row.
+        for (int row = 0; row < vector.size(); row++) {
+            values[row] = switch (scalar.format()) {
+                case UNSIGNED_32 -> values[row] & 0xFFFF_FFFFL;
+                case MILLISECONDS -> Math.multiplyExact(values[row], 1000);
+                default -> Math.floorDiv(values[row], 1000);
+            };
         }
         return vector;
     }
