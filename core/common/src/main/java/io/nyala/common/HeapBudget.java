@@ -34,6 +34,10 @@ public enum HeapBudget {
     PREPARED_PLAN_CACHE(200),
     /** The result rows that have been encoded ahead for all clients. */
     ENCODED_RESULTS(128),
+    /** One stored batch of a result, which a session holds decoded, and in part encoded, while its client reads. */
+    RESULT_SLICE(8192, 32 << 10, 1 << 20),
+    /** The batches in flight of a coordinator's short queries, and as much for its large ones. */
+    RUNNING_QUERIES(2),
     /** The identities of the files of indexed tables. */
     INDEX_MANIFEST_CACHE(50),
     /** The identities of the files in one shard of an index. */

@@ -28,4 +28,7 @@ public interface EvaluationMonitor {
 
     /** Throws a NyalaException if the result is no longer needed. Called once per row by slow functions. */
     void checkCancellation();
+
+    /** Precedes a growth of the statement's plan by byteCount. It may wait for the memory, so the caller holds no shared lock. */
+    default void reservePlanBytes(long byteCount) {}
 }

@@ -24,6 +24,9 @@ public record ScanFiles(
         TableMetadata table, List<ScanFile> files, @Nullable Narrowing narrowing, long partRowCount) {
     public static final long WHOLE_FILES = Long.MAX_VALUE;
 
+    /** A file's entry in a plan, in a schedule, in a start message, and among the splits of the worker that scans it. */
+    private static final long BYTES_PER_FILE = 320;
+
     /**
      * Below a security barrier the selected files can reveal hidden rows, so the outcome of a statement may depend only on this.
      *
@@ -38,6 +41,11 @@ public record ScanFiles(
 
     public ScanFiles(TableMetadata table, List<ScanFile> files) {
         this(table, files, null, WHOLE_FILES);
+    }
+
+    /** Precedes the listing of fileCount files for a scan. It may wait for the memory. */
+    public static void reserveMemory(PlanningContext context, long fileCount) {
+        context.evaluationContext().monitor().reservePlanBytes(BYTES_PER_FILE * fileCount);
     }
 
     public ScanFiles withWholeFiles() {

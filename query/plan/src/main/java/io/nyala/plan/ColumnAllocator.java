@@ -8,11 +8,14 @@ import io.nyala.vector.type.DataType;
 
 /**
  * Issues the column ids of one statement. Confined to the planning thread. Whatever enlarges a plan allocates columns, so
- * this is also where a growing plan is cancelled or refused.
+ * this is also where a growing plan is charged, cancelled or refused.
  */
 public final class ColumnAllocator {
     private static final int MAX_COLUMN_COUNT = 2_000_000;
     private static final int CANCELLATION_CHECK_INTERVAL = 64;
+
+    /** The column, and its entries in the operators' lists. */
+    private static final long BYTES_PER_COLUMN = 128;
 
     private final EvaluationMonitor monitor;
     private int nextId;
@@ -36,6 +39,7 @@ public final class ColumnAllocator {
     public Column allocateColumn(String name, DataType type) {
         if (nextId % CANCELLATION_CHECK_INTERVAL == 0) {
             monitor.checkCancellation();
+            monitor.reservePlanBytes(CANCELLATION_CHECK_INTERVAL * BYTES_PER_COLUMN);
         }
         if (nextId == MAX_COLUMN_COUNT) {
             throw new NyalaException(

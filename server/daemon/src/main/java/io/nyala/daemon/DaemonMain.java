@@ -41,6 +41,7 @@ public final class DaemonMain {
             Settings settings = Settings.load(role, configFile, flags);
             configureLogging(settings.getValue(DaemonSetting.LOG_LEVEL));
             FatalErrors.enableExit();
+            HeapWatchdog.startWatching(HeapWatchdog.WINDOW);
             settings.findValue(DaemonSetting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);
             Daemon daemon = new Daemon(settings);
             Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "shutdown"));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.common.FatalErrors;
 import io.nyala.common.NyalaException;
 import io.nyala.common.RepeatedErrors;
+import io.nyala.common.ServiceSteps;
 import io.nyala.common.ThreadPools;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +33,9 @@ class FatalErrorsTest {
         LOOP_TERMINATION(true),
         CLASS_INITIALIZER(true),
         ESSENTIAL_THREAD(true),
+        FULL_HEAP(true),
+        STEP_WITH_FATAL_ERROR(true),
+        STEP_WITH_STACK_OVERFLOW(false),
         REPEATING_TIMER(false),
         STACK_OVERFLOW(false),
         CLOSED_TRANSPORT(false);
@@ -77,11 +83,41 @@ class FatalErrorsTest {
         assertThat(errors.recordFailure(error)).isTrue();
     }
 
+    @Test
+    void aLongPauseOrShortBurstsOfCollectionsAreNoFullHeap() {
+        HeapWatchdog watchdog = new HeapWatchdog(Duration.ofSeconds(20));
+
+        assertThat(watchdog.recordSample(60_000, 59_000, 1)).isFalse();
+        assertThat(watchdog.recordSample(80_000, 59_000, 1)).isFalse();
+        assertThat(watchdog.recordSample(95_000, 73_000, 100)).isFalse();
+        assertThat(watchdog.recordSample(101_000, 73_500, 101)).isFalse();
+        assertThat(watchdog.recordSample(121_000, 92_000, 200)).isTrue();
+    }
+
     static final class FaultyProcess {
         private FaultyProcess() {}
 
         private static void throwError() {
             throw new OutOfMemoryError("injected");
+        }
+
+        /** Keeps the heap full but for a few blocks, like sessions whose statements fail and are sent again. */
+        private static void fillHeap() {
+            Deque<byte[]> blocks = new ArrayDeque<>(10_000);
+            long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+            try {
+                while (true) {
+                    blocks.add(new byte[16 << 10]);
+                }
+            } catch (OutOfMemoryError _) {
+                for (int index = 0; index < 32; index++) {
+                    blocks.remove();
+                }
+            }
+            while (System.nanoTime() < endNanos) {
+                blocks.remove();
+                blocks.add(new byte[16 << 10]);
+            }
         }
 
         public static void main(String[] arguments) throws InterruptedException {
@@ -102,6 +138,24 @@ class FatalErrorsTest {
                     Thread.startVirtualThread(FatalErrors.wrapEssential(() -> {
                         throw new IllegalStateException("injected");
                     }));
+                case FULL_HEAP -> {
+                    HeapWatchdog.startWatching(Duration.ofSeconds(2));
+                    // The transport's threads would end the process by an error of their own.
+                    transport.close();
+                    fillHeap();
+                }
+                case STEP_WITH_FATAL_ERROR ->
+                    ServiceSteps.runStep(
+                            () -> {
+                                throw new AssertionError("injected");
+                            },
+                            _ -> {});
+                case STEP_WITH_STACK_OVERFLOW ->
+                    ServiceSteps.runStep(
+                            () -> {
+                                throw new StackOverflowError("injected");
+                            },
+                            _ -> {});
                 case REPEATING_TIMER -> {
                     CountDownLatch runs = new CountDownLatch(5);
                     transport.getControlLoop().scheduleRepeating(Duration.ofMillis(1), () -> {

@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Notice;
@@ -18,7 +19,8 @@ import java.util.function.Consumer;
 
 /** Encodes backend messages into a buffer, which is sent by flush or when result rows fill it. */
 final class MessageWriter {
-    private static final int FLUSH_THRESHOLD_BYTES = 128 << 10;
+    private static final int FLUSH_THRESHOLD_BYTES =
+            Math.clamp(HeapBudget.RESULT_SLICE.getLimitBytes() / 2, 0, 128 << 10);
 
     private final OutputStream socketOutput;
     private final ReentrantLock socketLock = new ReentrantLock();

@@ -42,7 +42,7 @@ public final class ParquetCopyWriter {
     private static final Set<TypeKind> TEXT_KINDS =
             EnumSet.of(TypeKind.RECORD, TypeKind.REGCLASS, TypeKind.REGTYPE, TypeKind.REGNAMESPACE, TypeKind.REGPROC);
 
-    private static final long MAX_ROW_GROUP_BYTES = 32 << 20;
+    public static final long MAX_ROW_GROUP_BYTES = 32 << 20;
     private static final int MESSAGE_BYTES = 64 << 10;
 
     private final ClientChannel channel;

@@ -7,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.KeyChecker;
+import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
@@ -28,11 +29,8 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.history.AttemptProfile;
 import io.nyala.runtime.spool.ResultSpool;
-import io.nyala.vector.Batch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -40,7 +38,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,14 +181,16 @@ public final class Modification implements AutoCloseable {
         return context.getTransaction().getReportedRowCount(scope.getSnapshot(), rowCount);
     }
 
-    /** Returns the rows of RETURNING, which can be read until close. */
-    public Iterator<Batch> readReturnedRows() {
-        ResultSpool spool = Objects.requireNonNull(searchResult).rows();
-        return IntStream.range(0, getReportedRowCount() == 0 ? 0 : spool.getBatchCount())
-                .mapToObj(spool::readBatch)
-                .map(batch -> new Batch(
-                        Arrays.copyOf(batch.columns(), rows.returnedColumns().size()), batch.rowCount()))
-                .iterator();
+    /** Returns the rows of RETURNING. Closing them closes this. */
+    public RowSource readReturnedRows() {
+        if (getReportedRowCount() == 0) {
+            close();
+            return RowSource.ofBatches(List.of());
+        }
+        return RowSource.ofSpool(
+                Objects.requireNonNull(searchResult).rows(),
+                rows.returnedColumns().size(),
+                this::close);
     }
 
     @Override

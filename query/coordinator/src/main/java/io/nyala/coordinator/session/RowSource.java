@@ -2,17 +2,18 @@ package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.runtime.spool.ResultSpool;
 import io.nyala.vector.Batch;
-import io.nyala.vector.Vector;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A forward-only position in a complete result. Closing it, and every part that takeRows returned, frees the result. */
 public final class RowSource implements AutoCloseable {
-    private static final Batch EMPTY_BATCH = new Batch(new Vector[0], 0);
-
     private final Result result;
     private final long endPosition;
     private Reader reader;
@@ -22,37 +23,44 @@ public final class RowSource implements AutoCloseable {
     private boolean isClosed;
 
     private static final class Result {
-        final Iterable<Batch> batches;
+        final int batchCount;
+        final IntFunction<Batch> batchReader;
         final Runnable closeAction;
         long maxBatchBytes;
+        long totalBytes;
         int openSourceCount;
         boolean isFailed;
 
-        Result(Iterable<Batch> batches, Runnable closeAction) {
-            this.batches = batches;
+        Result(int batchCount, IntFunction<Batch> batchReader, Runnable closeAction) {
+            this.batchCount = batchCount;
+            this.batchReader = batchReader;
             this.closeAction = closeAction;
         }
     }
 
+    /** Holds no batch between two reads, since no quota covers that of an idle cursor. */
     private static final class Reader {
-        final Iterator<Batch> batches;
-        Batch batch = EMPTY_BATCH;
+        final Result result;
+        int batchIndex;
         int batchOffset;
         long position;
 
-        Reader(Iterator<Batch> batches) {
-            this.batches = batches;
+        Reader(Result result) {
+            this.result = result;
         }
 
         Iterable<Batch> readUntil(long endPosition) {
             return () -> new Iterator<>() {
+                private @Nullable Batch batch;
+
                 @Override
                 public boolean hasNext() {
-                    while (position < endPosition && batchOffset == batch.rowCount() && batches.hasNext()) {
-                        batch = batches.next();
-                        batchOffset = 0;
+                    while (batch == null && position < endPosition && batchIndex < result.batchCount) {
+                        Batch candidate = result.batchReader.apply(batchIndex);
+                        batch = candidate.rowCount() == 0 ? null : candidate;
+                        batchIndex += batch == null ? 1 : 0;
                     }
-                    return position < endPosition && batchOffset < batch.rowCount();
+                    return batch != null;
                 }
 
                 @Override
@@ -60,13 +68,14 @@ public final class RowSource implements AutoCloseable {
                     if (!hasNext()) {
                         throw new NoSuchElementException();
                     }
-                    int rowCount = (int) Math.min(batch.rowCount() - batchOffset, endPosition - position);
-                    Batch slice = batch.sliceRows(batchOffset, rowCount);
+                    Batch whole = Objects.requireNonNull(batch);
+                    batch = null;
+                    int rowCount = (int) Math.min(whole.rowCount() - batchOffset, endPosition - position);
+                    Batch slice = whole.sliceRows(batchOffset, rowCount);
                     batchOffset += rowCount;
                     position += rowCount;
-                    if (batchOffset == batch.rowCount()) {
-                        // An idle cursor must not keep the values that it has returned.
-                        batch = EMPTY_BATCH;
+                    if (batchOffset == whole.rowCount()) {
+                        batchIndex++;
                         batchOffset = 0;
                     }
                     return slice;
@@ -79,11 +88,6 @@ public final class RowSource implements AutoCloseable {
         }
     }
 
-    /** @param batches is iterated again only after takeRows or peekRows */
-    public RowSource(Iterable<Batch> batches, Runnable closeAction) {
-        this(new Result(batches, closeAction), new Reader(batches.iterator()), Long.MAX_VALUE);
-    }
-
     private RowSource(Result result, Reader reader, long endPosition) {
         this.result = result;
         this.reader = reader;
@@ -92,17 +96,31 @@ public final class RowSource implements AutoCloseable {
     }
 
     public static RowSource ofBatches(List<Batch> batches) {
-        return new RowSource(batches, () -> {});
+        Result result = new Result(batches.size(), batches::get, () -> {});
+        return new RowSource(result, new Reader(result), Long.MAX_VALUE);
     }
 
-    /** States the size of the largest batch that a read decodes. Returns this source. */
-    public RowSource withMaxBatchBytes(long byteCount) {
-        result.maxBatchBytes = byteCount;
-        return this;
+    /** Returns the first columnCount columns of the complete spool. closeAction must close it. */
+    public static RowSource ofSpool(ResultSpool spool, int columnCount, Runnable closeAction) {
+        IntFunction<Batch> batchReader = index -> {
+            Batch batch = spool.readBatch(index);
+            return batch.columns().length == columnCount
+                    ? batch
+                    : new Batch(Arrays.copyOf(batch.columns(), columnCount), batch.rowCount());
+        };
+        Result result = new Result(spool.getBatchCount(), batchReader, closeAction);
+        result.maxBatchBytes = spool.getMaxDecodedBytes();
+        result.totalBytes = spool.getTotalBytes();
+        return new RowSource(result, new Reader(result), Long.MAX_VALUE);
     }
 
+    /** Returns the size of the largest batch that a read decodes. */
     long getMaxBatchBytes() {
         return result.maxBatchBytes;
+    }
+
+    long getTotalBytes() {
+        return result.totalBytes;
     }
 
     /** Returns the number of rows read or taken so far. */
@@ -120,7 +138,7 @@ public final class RowSource implements AutoCloseable {
     public Iterable<Batch> peekRows() {
         long position = getPosition();
         return () -> {
-            Reader peekReader = new Reader(result.batches.iterator());
+            Reader peekReader = new Reader(result);
             peekReader.skipUntil(position);
             return peekReader.readUntil(endPosition).iterator();
         };
@@ -168,7 +186,7 @@ public final class RowSource implements AutoCloseable {
         }
         if (part != null) {
             if (!part.isClosed) {
-                reader = new Reader(result.batches.iterator());
+                reader = new Reader(result);
             }
             reader.skipUntil(part.endPosition);
             part = null;

@@ -46,6 +46,7 @@ public final class Session {
     private final StatementRegistry statements = new StatementRegistry();
     private final PortalRegistry portals = new PortalRegistry();
     private final RequestThrottle throttle = new RequestThrottle(this);
+    private final MemoryWaiter memoryWaiter = new MemoryWaiter(this);
     private ResourceGroup resourceGroup = ResourceGroup.NONE;
     /** The metadata version from which resourceGroup was resolved, or Long.MAX_VALUE if no later version may replace it. */
     private long resourceGroupVersion = Long.MAX_VALUE;
@@ -70,7 +71,7 @@ public final class Session {
         this.channel = channel;
         roleId = role.id();
         temporarySchema = new TemporarySchema(services.metadata());
-        memory = new SessionMemory(services.memory());
+        memory = new SessionMemory(services.memory(), memoryWaiter);
         settings = new SessionSettings(role.name(), role.superuser(), startupSettings);
         fence = new SessionFence(services.metadata(), settings, roleId);
         catalogCalls = new CatalogCalls(
@@ -333,6 +334,10 @@ public final class Session {
         return memory;
     }
 
+    MemoryWaiter getMemoryWaiter() {
+        return memoryWaiter;
+    }
+
     boolean isOverMemoryQuota() {
         updateRetainedBytes();
         return memory.isOverQuota();
@@ -386,7 +391,7 @@ public final class Session {
     List<ParsedStatement> parseStatements(String sql) {
         isCommitUnreported = false;
         throttle.admitText(sql);
-        memory.reserveStatement(sql, this::awaitGrant);
+        memory.reserveStatement(sql);
         return SqlParser.parseStatements(sql);
     }
 

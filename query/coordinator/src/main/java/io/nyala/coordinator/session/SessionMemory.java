@@ -6,27 +6,24 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.change.ChangeSizes;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.Transaction;
-import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.parser.ParserLimits;
+import io.nyala.runtime.admission.FairQuota;
 import io.nyala.runtime.admission.WorkerMemory;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One session's charges to the quotas of its worker. Only addEvaluationBytes may be called by another thread. */
 final class SessionMemory {
-    private static final int MIN_COUNTED_LENGTH = 64 << 10;
+    /** A statement whose syntax tree and plan are smaller is not charged, and so never waits. */
+    private static final int MIN_CHARGED_BYTES = 64 << 10;
+
+    /** Shorter text is below MIN_CHARGED_BYTES whatever its characters. */
+    private static final int MIN_COUNTED_LENGTH = 400;
 
     /** A value of a VALUES list has two tokens, and takes about 60 bytes when parsed and more when analyzed. */
     private static final int BYTES_PER_TOKEN = 80;
 
     private static final int BYTES_PER_CHARACTER = 4;
-
-    /** Another session can hold its statement's memory for as long as its client takes to end the request. */
-    private static final Duration STATEMENT_WAIT_TIMEOUT = Duration.ofMinutes(5);
 
     /** A session may retain this much whatever the others hold. */
     private static final long GUARANTEED_BYTES = 256 << 10;
@@ -38,6 +35,12 @@ final class SessionMemory {
 
     private final WorkerMemory quotas;
     private final ChangeSizes changeSizes = new ChangeSizes();
+    private final Acquirer acquirer;
+    private final FairQuota.Account account;
+
+    /** What account holds: statementBytes, or more for a plan. */
+    private long accountBytes;
+
     private long statementBytes;
     private long retainedBytes;
     private long changeBytes;
@@ -48,37 +51,65 @@ final class SessionMemory {
     @GuardedBy("this")
     private boolean isClosed;
 
-    SessionMemory(WorkerMemory quotas) {
+    /** Takes the memory of a FairQuota on behalf of a session. */
+    interface Acquirer {
+        /** Makes account hold totalBytes, and returns false after a timeout. Throws if the statement is cancelled. */
+        boolean acquireBytes(FairQuota.Account account, long totalBytes);
+    }
+
+    SessionMemory(WorkerMemory quotas, Acquirer acquirer) {
         this.quotas = quotas;
+        this.acquirer = acquirer;
+        account = quotas.statements().openAccount();
+    }
+
+    /** Waits for the memory of the syntax tree of sql, in place of that of the previous statement. */
+    void reserveStatement(String sql) {
+        releaseStatement();
+        long byteCount = sql.length() < MIN_COUNTED_LENGTH ? 0 : estimateStatementBytes(sql);
+        if (byteCount > Math.max(MIN_CHARGED_BYTES, quotas.statements().getLimitBytes())) {
+            throw createStatementError(byteCount);
+        } else if (byteCount >= MIN_CHARGED_BYTES) {
+            growAccount(byteCount);
+            statementBytes = byteCount;
+        }
     }
 
     /**
-     * Reserves the memory of the syntax tree of sql, in place of that of the previous statement.
-     *
-     * @param waiter called only if the memory is not free; waits for its argument, or throws
+     * Waits until the statement holds the memory of a plan of byteCount. The estimate of its text includes a part of the plan,
+     * and a statement can plan several times, so the largest of these counts.
      */
-    void reserveStatement(String sql, Consumer<CompletableFuture<Void>> waiter) {
-        releaseStatement();
-        if (sql.length() < MIN_COUNTED_LENGTH) {
-            return;
+    void reservePlan(long byteCount) {
+        // The count includes discarded alternatives, so it must not take the whole quota. Two such plans do not fit
+        // together.
+        long maxBytes = quotas.statements().getLimitBytes() * 9 / 16;
+        if (byteCount >= MIN_CHARGED_BYTES && Math.min(byteCount, maxBytes) > accountBytes) {
+            growAccount(Math.min(byteCount + MIN_CHARGED_BYTES, maxBytes));
         }
-        long byteCount = estimateStatementBytes(sql);
-        MemoryQuota quota = quotas.statements();
-        if (byteCount > quota.getLimitBytes()) {
-            throw createStatementError(byteCount);
+    }
+
+    /** Returns what the statement holds beyond the memory of its text. */
+    long getPlanBytes() {
+        return accountBytes - statementBytes;
+    }
+
+    void releasePlan() {
+        if (accountBytes > statementBytes) {
+            account.shrinkTo(statementBytes);
+            accountBytes = statementBytes;
         }
-        CompletableFuture<Void> grant = quota.acquireWhenAvailable(byteCount);
+    }
+
+    private void growAccount(long byteCount) {
         try {
-            if (!grant.isDone()) {
-                waiter.accept(
-                        grant.copy().completeOnTimeout(null, STATEMENT_WAIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS));
+            if (!acquirer.acquireBytes(account, byteCount)) {
+                throw createStatementError(byteCount);
             }
-        } finally {
-            statementBytes = grant.cancel(false) ? 0 : byteCount;
+        } catch (RuntimeException | Error e) {
+            account.shrinkTo(accountBytes);
+            throw e;
         }
-        if (statementBytes == 0) {
-            throw createStatementError(byteCount);
-        }
+        accountBytes = byteCount;
     }
 
     /**
@@ -87,9 +118,7 @@ final class SessionMemory {
      */
     synchronized void addEvaluationBytes(long deltaBytes) {
         long chargedBytes = isClosed ? 0 : Math.max(deltaBytes, -evaluationBytes);
-        if (chargedBytes < 0) {
-            quotas.statements().addBytes(chargedBytes);
-        } else if (chargedBytes > 0 && !quotas.statements().tryAcquire(chargedBytes)) {
+        if (chargedBytes != 0 && !quotas.statements().tryAddBytes(chargedBytes)) {
             throw new NyalaException(
                     SqlState.OUT_OF_MEMORY,
                     "out of memory: the values of one expression exceed what is free of this worker's %d MiB for statements"
@@ -106,10 +135,8 @@ final class SessionMemory {
 
     void releaseStatement() {
         addEvaluationBytes(Long.MIN_VALUE);
-        if (statementBytes > 0) {
-            quotas.statements().addBytes(-statementBytes);
-            statementBytes = 0;
-        }
+        statementBytes = 0;
+        releasePlan();
     }
 
     /** Charges what the session keeps between requests: transaction, and sessionBytes outside it. */
@@ -197,13 +224,13 @@ final class SessionMemory {
     }
 
     private NyalaException createStatementError(long byteCount) {
-        MemoryQuota quota = quotas.statements();
+        FairQuota quota = quotas.statements();
         return new NyalaException(
                         SqlState.OUT_OF_MEMORY,
-                        "out of memory: the statement's text needs about %d MiB, and %d of this worker's %d MiB for statements are free"
+                        "out of memory: the statement needs about %d MiB, and %d of this worker's %d MiB for statements are free"
                                 .formatted(
                                         byteCount >> 20,
-                                        (quota.getLimitBytes() - quota.getUsedBytes()) >> 20,
+                                        Math.max(0, quota.getLimitBytes() - quota.getUsedBytes()) >> 20,
                                         quota.getLimitBytes() >> 20))
                 .withHint("Send shorter statements, or load rows with COPY.");
     }

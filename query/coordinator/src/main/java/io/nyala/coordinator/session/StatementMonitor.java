@@ -12,7 +12,11 @@ final class StatementMonitor implements EvaluationMonitor {
 
     private final Cancellation cancellation;
     private final SessionMemory memory;
+    private final Thread sessionThread = Thread.currentThread();
     private volatile long sliceStartNanos = System.nanoTime();
+
+    /** Confined to sessionThread. */
+    private long planBytes;
 
     StatementMonitor(Cancellation cancellation, SessionMemory memory) {
         this.memory = memory;
@@ -22,6 +26,15 @@ final class StatementMonitor implements EvaluationMonitor {
     @Override
     public void resizeReservation(long oldBytes, long newBytes) {
         memory.addEvaluationBytes(newBytes - oldBytes);
+    }
+
+    /** Other threads analyze one definition at a time, for the functions and tables of the catalog, and keep no plan. */
+    @Override
+    public void reservePlanBytes(long byteCount) {
+        if (Thread.currentThread().equals(sessionThread)) {
+            planBytes += byteCount;
+            memory.reservePlan(planBytes);
+        }
     }
 
     @Override

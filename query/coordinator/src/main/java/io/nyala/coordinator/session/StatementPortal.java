@@ -44,7 +44,7 @@ public final class StatementPortal implements Portal {
     /** True while the statement runs, and after it has failed. */
     private boolean isUnfinished;
 
-    private record Execution(Command command, StatementContext context, long descriptionEpoch) {}
+    private record Execution(Command command, StatementContext context, long descriptionEpoch, long planBytes) {}
 
     public StatementPortal(Session session, PreparedStatement prepared, Parameters parameters, ResultFormats formats) {
         this.session = session;
@@ -88,7 +88,7 @@ public final class StatementPortal implements Portal {
             session.checkRoleExists();
         }
         long rowCount = 0;
-        try (SendReservation _ = new SendReservation(session, currentResult.rows())) {
+        try (SendReservation _ = new SendReservation(session, currentResult.rows(), 0)) {
             for (Batch batch : currentResult.rows().readRows(maxRowCount)) {
                 session.getCancellation().checkNotCancelled();
                 rowConsumer.acceptRows(batch);
@@ -121,6 +121,7 @@ public final class StatementPortal implements Portal {
             session.recordSuccess(current.context());
             isUnfinished = false;
             execution = null;
+            session.getMemory().releasePlan();
             session.finishStatement(columns.isEmpty() && StatementRetry.isRepeatable(parsed.statement()) ? this : null);
             if (columns.isPresent()) {
                 prepared = new PreparedStatement(FETCH, List.of());
@@ -145,7 +146,7 @@ public final class StatementPortal implements Portal {
 
     /** Leaves out the rows, which have a quota of their own. */
     long getRetainedBytes() {
-        return retainedBytes;
+        return retainedBytes + (execution == null ? 0 : execution.planBytes());
     }
 
     /** Throws if the session must not keep a further portal. */
@@ -197,7 +198,7 @@ public final class StatementPortal implements Portal {
                 : previous.context().withStatement(prepared, parameters);
         Command command = session.createCommand(parsed.statement());
         columns = runStep(context, () -> command.describeColumns(context).map(this::checkColumns));
-        execution = new Execution(command, context, epoch);
+        execution = new Execution(command, context, epoch, session.getMemory().getPlanBytes());
         return execution;
     }
 
@@ -212,9 +213,9 @@ public final class StatementPortal implements Portal {
         return new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run");
     }
 
-    private static <T> T runStep(StatementContext context, Supplier<T> step) {
+    private <T> T runStep(StatementContext context, Supplier<T> step) {
         try {
-            return step.get();
+            return session.getMemoryWaiter().runTracked(context, step);
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
             context.finishStatement(e);
             throw e;

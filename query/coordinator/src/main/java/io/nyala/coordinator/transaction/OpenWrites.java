@@ -43,6 +43,11 @@ public final class OpenWrites {
         return writeId == lockWriteId && writeIds.contains(writeId);
     }
 
+    /** Whether the transaction may hold locks. */
+    public boolean hasLockWrite() {
+        return writeIds.contains(lockWriteId);
+    }
+
     public int getCount() {
         return writeIds.size();
     }

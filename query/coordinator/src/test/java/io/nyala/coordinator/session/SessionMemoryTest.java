@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryPool;
+import io.nyala.runtime.admission.FairQuota;
 import io.nyala.runtime.admission.WorkerMemory;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class SessionMemoryTest {
@@ -14,33 +16,50 @@ class SessionMemoryTest {
 
     private final MemoryPool pool = new MemoryPool(40 << 20);
     private final WorkerMemory quotas = WorkerMemory.createQuotas(pool);
-    private final SessionMemory first = new SessionMemory(quotas);
-    private final SessionMemory second = new SessionMemory(quotas);
+    private Consumer<CompletableFuture<Void>> waiter = _ -> {};
+    private final SessionMemory first = new SessionMemory(quotas, this::acquireBytes);
+    private final SessionMemory second = new SessionMemory(quotas, this::acquireBytes);
 
     @Test
     void aLargeStatementWaitsUntilAnotherHasEnded() {
-        first.reserveStatement(LARGE_STATEMENT, _ -> {});
+        first.reserveStatement(LARGE_STATEMENT);
         long reservedBytes = pool.getReservedBytes();
         assertThat(reservedBytes).isGreaterThan(10 << 20);
 
-        second.reserveStatement(LARGE_STATEMENT, grant -> {
+        waiter = grant -> {
             assertThat(grant).isNotDone();
             first.releaseStatement();
             assertThat(grant).isDone();
-        });
+        };
+        second.reserveStatement(LARGE_STATEMENT);
+
         assertThat(pool.getReservedBytes()).isEqualTo(reservedBytes);
-        second.reserveStatement("SELECT 1", _ -> {});
+        second.reserveStatement("SELECT 1");
         assertThat(pool.getReservedBytes()).isZero();
     }
 
     @Test
     void aWaitThatEndsWithoutTheGrantHoldsNothing() {
-        first.reserveStatement(LARGE_STATEMENT, _ -> {});
+        first.reserveStatement(LARGE_STATEMENT);
 
-        assertThatThrownBy(() -> second.reserveStatement(LARGE_STATEMENT, _ -> {}))
+        assertThatThrownBy(() -> second.reserveStatement(LARGE_STATEMENT))
                 .hasFieldOrPropertyWithValue("sqlState", SqlState.OUT_OF_MEMORY);
         first.releaseStatement();
+
         assertThat(quotas.statements().getUsedBytes()).isZero();
+    }
+
+    @Test
+    void theLargestPlanIsChargedUntilItsRelease() {
+        first.reservePlan(10 << 10);
+        assertThat(pool.getReservedBytes()).isZero();
+
+        first.reservePlan(2 << 20);
+        first.reservePlan(1 << 20);
+        assertThat(pool.getReservedBytes()).isBetween(2L << 20, 5L << 19);
+
+        first.releasePlan();
+        assertThat(pool.getReservedBytes()).isZero();
     }
 
     @Test
@@ -56,7 +75,7 @@ class SessionMemoryTest {
 
     @Test
     void refusesAStatementThatCanNeverFit() {
-        assertThatThrownBy(() -> first.reserveStatement(LARGE_STATEMENT.repeat(2), CompletableFuture::join))
+        assertThatThrownBy(() -> first.reserveStatement(LARGE_STATEMENT.repeat(2)))
                 .hasFieldOrPropertyWithValue("sqlState", SqlState.OUT_OF_MEMORY);
     }
 
@@ -67,5 +86,11 @@ class SessionMemoryTest {
 
         assertThat(first.isOverQuota()).isTrue();
         assertThat(second.isOverQuota()).isFalse();
+    }
+
+    private boolean acquireBytes(FairQuota.Account account, long totalBytes) {
+        CompletableFuture<Void> grant = account.growTo(totalBytes, 1, false);
+        waiter.accept(grant);
+        return grant.isDone();
     }
 }

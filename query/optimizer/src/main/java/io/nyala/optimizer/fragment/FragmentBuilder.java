@@ -94,7 +94,9 @@ final class FragmentBuilder {
         TableScan scan = DeferredConditions.unwrapScan(plannedScan);
         PrunedScan pruned = pruner.pruneScan(scan);
         Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
-        List<ScanFile> files = pruner.listFiles(scan, filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE);
+        long listedRowCount = filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE;
+        ScanFiles.reserveMemory(context, Math.min(pruned.getFileCount(), listedRowCount));
+        List<ScanFile> files = pruner.listFiles(scan, listedRowCount);
         if (files.isEmpty() && scan != plannedScan) {
             // The fragments must be the same as if a file of hidden rows had matched.
             filter = scan.filter();

@@ -1,6 +1,7 @@
 package io.nyala.runtime.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -8,9 +9,11 @@ import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the queries of one coordinator. It enforces the concurrency limits of roles, and bounds the short queries that
- * run at a time; the workers' permits bound the large ones. The owner with the fewest running queries for its weight goes first.
+ * start at a time, and the queries whose buffers are in its heap. The owner with the fewest running queries for its weight goes first.
  * Thread-safe.
  */
 public final class AdmissionController {
@@ -31,6 +34,16 @@ public final class AdmissionController {
 
     private static final int QUERIES_PER_PROCESSOR = 16;
     private static final int SATURATED_QUERIES_PER_PROCESSOR = 4;
+
+    /** A running query's batches in flight, its inboxes and the unwritten part of its result. */
+    private static final long BUFFER_BYTES_PER_QUERY = 4 << 20;
+
+    /** Which of the two bounds on running queries applies. */
+    private enum Bound {
+        SHORT,
+        LARGE,
+        NONE
+    }
 
     private enum Work {
         READ,
@@ -49,7 +62,10 @@ public final class AdmissionController {
         /** When it was granted, or else when its role was last at its limit. */
         private long startNanos = clock.getNanos();
 
-        private Slot(ShareOwner owner, long roleLimit, boolean isShort, Work work) {
+        private Bound bound;
+
+        private Slot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
+            this.bound = bound;
             this.owner = owner;
             this.roleLimit = roleLimit;
             this.isShort = isShort;
@@ -70,11 +86,26 @@ public final class AdmissionController {
             }
         }
 
+        /** Call it before a granted query waits for permits, so that it does not keep short queries from running. */
+        public void markLarge() {
+            synchronized (AdmissionController.this) {
+                if (bound == Bound.SHORT) {
+                    boundCounts.merge(Bound.SHORT, -1, Integer::sum);
+                    boundCounts.merge(Bound.LARGE, 1, Integer::sum);
+                    bound = Bound.LARGE;
+                    admitWaiters();
+                }
+            }
+        }
+
         /** Returns why the query waits. */
         public String getQueueReason() {
             synchronized (AdmissionController.this) {
                 if (!isWithinRoleLimit(this)) {
                     return "the role is at max_concurrent_queries = " + roleLimit;
+                }
+                if (!isWithinBound(this)) {
+                    return "the coordinator is at its limit of running queries";
                 }
                 return isEligible(this)
                         ? "the coordinator is at its limit of short queries"
@@ -100,7 +131,22 @@ public final class AdmissionController {
 
     private final ShareUsage runningCounts = new ShareUsage();
 
+    /** The number of granted slots. */
+    private final Map<Bound, Integer> boundCounts = new EnumMap<>(Bound.class);
+
+    private final long maxRunningCount;
+
     public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
+        this(
+                clock,
+                processorCount,
+                isClusterSaturated,
+                HeapBudget.RUNNING_QUERIES.getLimitBytes() / BUFFER_BYTES_PER_QUERY);
+    }
+
+    AdmissionController(
+            MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated, long maxRunningCount) {
+        this.maxRunningCount = maxRunningCount;
         this.clock = clock;
         this.processorCount = processorCount;
         writeThrottle = new WriteThrottle<>(processorCount);
@@ -108,16 +154,26 @@ public final class AdmissionController {
     }
 
     /** @param roleLimit the most queries of owner's role that may run at a time */
-    public synchronized Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, boolean isWrite) {
+    public Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, boolean isWrite) {
+        return requestSlot(
+                owner, roleLimit, isShort, isWrite ? Work.WRITE : Work.READ, isShort ? Bound.SHORT : Bound.LARGE);
+    }
+
+    /** For a short query that reads no table, such as one that lists or cancels others. Running queries do not delay it. */
+    public Slot requestCatalogSlot(ShareOwner owner, long roleLimit) {
+        return requestSlot(owner, roleLimit, true, Work.READ, Bound.NONE);
+    }
+
+    private synchronized Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
         if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
             throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
         }
-        return addWaiter(new Slot(owner, roleLimit, isShort, isWrite ? Work.WRITE : Work.READ));
+        return addWaiter(new Slot(owner, roleLimit, isShort, work, bound));
     }
 
     /** For the parsing and analysis of a long request. It is never refused. */
     public synchronized Slot requestParsingSlot(ShareOwner owner) {
-        return addWaiter(new Slot(owner, Long.MAX_VALUE, false, Work.PARSING));
+        return addWaiter(new Slot(owner, Long.MAX_VALUE, false, Work.PARSING, Bound.NONE));
     }
 
     private Slot addWaiter(Slot slot) {
@@ -137,6 +193,7 @@ public final class AdmissionController {
             if (slot.work != Work.PARSING) {
                 runningCounts.addAmount(slot.owner, 1);
             }
+            boundCounts.merge(slot.bound, 1, Integer::sum);
             slot.startNanos = nowNanos;
             if (slot.isShort) {
                 laneSlots.add(slot);
@@ -156,6 +213,7 @@ public final class AdmissionController {
     private synchronized void releaseSlot(Slot slot) {
         if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
             laneSlots.remove(slot);
+            boundCounts.merge(slot.bound, -1, Integer::sum);
             if (slot.work != Work.READ) {
                 writeThrottle.removeWrite(slot, slot.owner, clock.getNanos());
             }
@@ -166,7 +224,7 @@ public final class AdmissionController {
         }
     }
 
-    /** Also refuses the waiters that the full lane has held for MAX_QUEUE_TIME. Waiting for a role's limit has no timeout. */
+    /** Also refuses the waiters that the full lane has held for MAX_QUEUE_TIME. No other wait has a timeout. */
     @GuardedBy("this")
     private @Nullable Slot findNextWaiter(long nowNanos) {
         if (waiters.isEmpty()) {
@@ -217,7 +275,16 @@ public final class AdmissionController {
 
     private boolean isEligible(Slot slot) {
         return isWithinRoleLimit(slot)
+                && isWithinBound(slot)
                 && (slot.work == Work.READ || writeThrottle.admitsWrite(slot.owner, clock.getNanos()));
+    }
+
+    /** A further quarter is for the roles that run fewer queries than there is room left. */
+    private boolean isWithinBound(Slot slot) {
+        long runningCount = boundCounts.getOrDefault(slot.bound, 0);
+        return slot.bound == Bound.NONE
+                || runningCount < maxRunningCount
+                || getRunningCount(slot) < maxRunningCount + maxRunningCount / 4 - runningCount;
     }
 
     private boolean isWithinRoleLimit(Slot slot) {

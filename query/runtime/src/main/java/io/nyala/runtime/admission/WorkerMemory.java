@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * @param inboxes received rows; it is not enforced, but sizes the credit windows
  * @param results spooled results, beyond which they go to disk
  * @param messages large protocol messages, which wait for it
- * @param statements the syntax trees of large statements, which wait for it
+ * @param statements the syntax trees, plans and file lists of statements, which wait for it
  * @param sessions prepared statements and buffered inserts
  * @param transactions uncommitted changes; beyond it a large transaction can only end
  * @param decoders the input that running COPY statements are decoding; beyond it they do not read ahead
@@ -26,11 +26,11 @@ public record WorkerMemory(
         MemoryQuota inboxes,
         MemoryQuota results,
         MemoryQuota messages,
-        MemoryQuota statements,
+        FairQuota statements,
         MemoryQuota sessions,
         MemoryQuota transactions,
         MemoryQuota decoders,
-        MemoryQuota senders,
+        FairQuota senders,
         MemoryQuota caches,
         MemoryQuota reads) {
     public static WorkerMemory createQuotas(MemoryPool pool) {
@@ -39,11 +39,11 @@ public record WorkerMemory(
                 new MemoryQuota(pool, "inboxes", poolBytes / 16),
                 new MemoryQuota(pool, "results", poolBytes / 8),
                 new MemoryQuota(pool, "messages", poolBytes / 8),
-                new MemoryQuota(pool, "statements", poolBytes / 2),
+                new FairQuota(new MemoryQuota(pool, "statements", poolBytes / 2)),
                 new MemoryQuota(pool, "sessions", poolBytes / 8),
                 new MemoryQuota(pool, "transactions", poolBytes / 2),
                 new MemoryQuota(pool, "decoders", poolBytes / 8),
-                new MemoryQuota(pool, "senders", poolBytes / 2),
+                new FairQuota(new MemoryQuota(pool, "senders", poolBytes / 2)),
                 new MemoryQuota(pool, "caches", poolBytes),
                 pool.getReadQuota());
     }
@@ -54,11 +54,11 @@ public record WorkerMemory(
                         inboxes,
                         results,
                         messages,
-                        statements,
+                        statements.getQuota(),
                         sessions,
                         transactions,
                         decoders,
-                        senders,
+                        senders.getQuota(),
                         caches,
                         reads)
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));

@@ -28,6 +28,7 @@ import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -94,12 +95,7 @@ final class AdmittedQuery {
         // The group's slot comes first, so that a query holds nothing while it waits for one.
         try (Registration _ = waiter.acquireGroupSlot(
                         group.isNone() || isCatalogQuery(request, cost) ? ResourceGroup.NONE : group);
-                AdmissionController.Slot slot = services.admission()
-                        .requestSlot(
-                                owner,
-                                RoleLimit.CONCURRENT_QUERIES.getValue(role),
-                                admission == Admission.NONE,
-                                request.isWrite())) {
+                AdmissionController.Slot slot = requestSlot(request, cost)) {
             // Any waiter's poll admits the others, so each polls less often in a long queue.
             waiter.awaitGrant(
                     slot.getGrantFuture(),
@@ -110,14 +106,33 @@ final class AdmittedQuery {
                     QueryResult result = runAttempts(request.withResources(
                             GroupRequests.addGroup(cost.createRequest(role, admission, isRestartable), group)));
                     slot.recordDelay(result.profile().getMaxStarvedNanos());
+                    awaitSpool(result);
                     return result;
                 } catch (MemoryContentionException e) {
                     if (!isRestartable || restartCount == MAX_RESTART_COUNT) {
                         throw e;
                     }
                     admission = PermitServer.isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;
+                    slot.markLarge();
                 }
             }
+        }
+    }
+
+    private AdmissionController.Slot requestSlot(QueryRequest request, QueryCost cost) {
+        long roleLimit = RoleLimit.CONCURRENT_QUERIES.getValue(role);
+        return isCatalogQuery(request, cost) || isSingleRowQuery(request, cost)
+                ? services.admission().requestCatalogSlot(owner, roleLimit)
+                : services.admission().requestSlot(owner, roleLimit, !cost.isLarge(), request.isWrite());
+    }
+
+    /** The slot bounds the heap that the batches of result take until they are written. They stay readable if that fails. */
+    private void awaitSpool(QueryResult result) {
+        CompletableFuture<Void> backlog = result.rows().getBacklogFuture();
+        if (!backlog.isDone()) {
+            CompletableFuture.anyOf(backlog, query.getCancellationFuture())
+                    .handle((_, _) -> true)
+                    .join();
         }
     }
 
@@ -176,6 +191,14 @@ final class AdmittedQuery {
                 && request.query().plan().fragments().stream()
                         .anyMatch(fragment ->
                                 PlanTraversal.containsNode(fragment.root(), PlanNode.VirtualScan.class::isInstance));
+    }
+
+    /** Such as a call of cancel_query. */
+    private static boolean isSingleRowQuery(QueryRequest request, QueryCost cost) {
+        return !cost.isLarge()
+                && request.query().plan().getRootFragment().root() instanceof PlanNode.Project project
+                && project.input() instanceof PlanNode.Values values
+                && values.rows().size() == 1;
     }
 
     private QueryResult awaitResult(QuerySupervisor supervisor, DistributedPlan plan, Schedule schedule) {

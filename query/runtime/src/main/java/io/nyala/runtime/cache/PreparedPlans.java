@@ -12,6 +12,7 @@ import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
+import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
@@ -82,6 +83,10 @@ public final class PreparedPlans {
         PlannedQuery storedPlan = plans.getIfPresent(key);
         if (storedPlan != null) {
             reuseCount.increment();
+            storedPlan
+                    .scans()
+                    .forEach(scan ->
+                            ScanFiles.reserveMemory(context, scan.files().size()));
             return storedPlan;
         }
         PlannedQuery plan = QueryPlanner.planQuery(root, resultColumns, context);

@@ -45,6 +45,7 @@ public final class FinishedQuery {
         return OVERHEAD_BYTES
                 + (long) getInfo().getText().length()
                 + getInfo().getErrorMessage().length()
+                + record.getApplicationName().length()
                 + (long) BYTES_PER_NAME * record.getTableNamesCount();
     }
 
@@ -63,6 +64,10 @@ public final class FinishedQuery {
                                 + NyalaException.from(failure).getMessage()))
                 .map(profile -> record.toBuilder().setProfile(profile).build())
                 .orElse(record);
+    }
+
+    boolean awaitsCommit() {
+        return awaitsCommit;
     }
 
     synchronized void updateInfo(UnaryOperator<QueryInfo.Builder> update) {

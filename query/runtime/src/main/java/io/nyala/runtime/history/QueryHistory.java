@@ -14,6 +14,7 @@ import io.nyala.runtime.proto.QueryRecord;
 import io.nyala.runtime.proto.QuerySelector;
 import io.nyala.worker.exchange.MessageTypes;
 import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,6 +55,10 @@ public final class QueryHistory {
     /** By query id, oldest first. The references are soft because a plan can hold the rows of a large VALUES list. */
     @GuardedBy("this")
     private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
+
+    /** The finished writes whose records wait for their commit, oldest first. The completion listener bounds their memory. */
+    @GuardedBy("this")
+    private final SequencedMap<String, WeakReference<FinishedQuery>> uncommittedWrites = new LinkedHashMap<>();
 
     private final Map<Integer, OpenSession> sessionsByProcessId = new ConcurrentHashMap<>();
     private final AtomicLong lastSequence = new AtomicLong(System.currentTimeMillis() * 1000);
@@ -106,7 +111,10 @@ public final class QueryHistory {
 
     /** @param error if not null, marks the finished write queryId as failed, since its commit has */
     public synchronized void recordTransactionEnd(String queryId, @Nullable NyalaException error) {
-        Optional.ofNullable(recentQueries.get(queryId)).ifPresent(query -> query.recordTransactionEnd(error));
+        Optional.ofNullable(uncommittedWrites.remove(queryId))
+                .map(WeakReference::get)
+                .or(() -> Optional.ofNullable(recentQueries.get(queryId)))
+                .ifPresent(query -> query.recordTransactionEnd(error));
     }
 
     public synchronized int getRunningQueryCount() {
@@ -210,6 +218,16 @@ public final class QueryHistory {
                     record,
                     query.isWrite() && info.getSqlState().isEmpty(),
                     info.getElapsedNanos() >= slowStatementNanos ? recentPlans.get(info.getQueryId()) : null);
+            while (!uncommittedWrites.isEmpty()
+                    && Optional.ofNullable(
+                                    uncommittedWrites.firstEntry().getValue().get())
+                            .map(FinishedQuery::isFinal)
+                            .orElse(true)) {
+                uncommittedWrites.pollFirstEntry();
+            }
+            if (finished.awaitsCommit()) {
+                uncommittedWrites.put(info.getQueryId(), new WeakReference<>(finished));
+            }
             recentQueries.put(info.getQueryId(), finished);
             if (recentQueries.size() > RECENT_QUERY_COUNT) {
                 recentQueries.pollFirstEntry();

@@ -104,7 +104,7 @@ public final class ReplayableBatches implements Iterable<Batch>, AutoCloseable {
     private void storeBatch(Batch batch) {
         try {
             Futures.awaitResult(spool.getWritableFuture());
-            spool.broadcastBatch(batch);
+            spool.addWholeBatch(batch);
         } catch (NyalaException e) {
             discardSpool(e.getMessage());
             return;

@@ -2,8 +2,10 @@ package io.nyala.runtime.spool;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.vector.Batch;
 import io.nyala.vector.codec.BatchCodec;
@@ -25,6 +27,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultSpool implements ExchangeSink, AutoCloseable {
     public static final long MAX_RESULT_BYTES = 16L << 30;
+    /** The size of the batches in the file, except for those of one long row, or of few values that many rows repeat. */
+    public static final long SLICE_BYTES = HeapBudget.RESULT_SLICE.getLimitBytes();
+
+    /** Each slice would have its own copy of a repeated value, so a batch that would grow by more than this stays whole. */
+    private static final int MAX_GROWTH_FACTOR = 4;
+
+    private static final int DECODED_BYTES_PER_VALUE = 9;
+    private static final long MAX_CACHED_BYTES = 4 << 20;
     private static final long MAX_MEMORY_BYTES = 16 << 20;
 
     private static final long MAX_UNWRITTEN_BYTES = 1 << 20;
@@ -56,6 +66,23 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     private long rowCount;
 
     @GuardedBy("this")
+    private long maxDecodedBytes;
+
+    /** What this spool has added to the directory's unwritten bytes. */
+    @GuardedBy("this")
+    private long countedUnwrittenBytes;
+
+    /** The last decoded slice, if the quota had room for it. A cursor reads it again at each fetch. */
+    @GuardedBy("this")
+    private @Nullable Batch cachedSlice;
+
+    @GuardedBy("this")
+    private int cachedSliceIndex;
+
+    @GuardedBy("this")
+    private long cacheBytes;
+
+    @GuardedBy("this")
     private int writtenExtentCount;
 
     @GuardedBy("this")
@@ -76,8 +103,12 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     }
 
     /** Returns the size of the largest batch that readBatch has to decode. */
-    public synchronized int getMaxEncodedBytes() {
-        return extents.stream().mapToInt(Extent::length).max().orElse(0);
+    public synchronized long getMaxDecodedBytes() {
+        return maxDecodedBytes;
+    }
+
+    public synchronized long getTotalBytes() {
+        return memoryBytes + fileBytes;
     }
 
     synchronized long getFileBytes() {
@@ -93,7 +124,21 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         if (batchIndex < memoryBatches.size()) {
             return memoryBatches.get(batchIndex);
         }
-        Extent extent = extents.get(batchIndex - memoryBatches.size());
+        if (cachedSlice != null && cachedSliceIndex == batchIndex) {
+            return cachedSlice;
+        }
+        Batch batch = decodeExtent(extents.get(batchIndex - memoryBatches.size()));
+        if (cacheBytes == 0 && maxDecodedBytes <= MAX_CACHED_BYTES && directory.memory.tryAcquire(maxDecodedBytes)) {
+            cacheBytes = maxDecodedBytes;
+        }
+        if (cacheBytes >= maxDecodedBytes) {
+            cachedSlice = batch;
+            cachedSliceIndex = batchIndex;
+        }
+        return batch;
+    }
+
+    private Batch decodeExtent(Extent extent) {
         if (extent.unwrittenBytes() != null) {
             return BatchCodec.decodeBatch(extent.unwrittenBytes());
         }
@@ -131,13 +176,25 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     @Override
     public void broadcastBatch(Batch batch) {
         if (batch.rowCount() > 0 && !addToMemory(batch)) {
-            addToFile(BatchCodec.encodeBatch(batch), batch.rowCount());
+            addSlices(batch);
+        }
+    }
+
+    /** Like broadcastBatch, but batch gets exactly one index. It must not be empty. */
+    void addWholeBatch(Batch batch) {
+        if (!addToMemory(batch)) {
+            encodeBatch(batch, Batches.getFlatBytes(batch));
         }
     }
 
     @Override
     public synchronized CompletableFuture<Void> getWritableFuture() {
         return writableFuture;
+    }
+
+    /** Returns what the producer of a complete result waits for before it lets another one start. It may fail with the disk. */
+    public CompletableFuture<Void> getBacklogFuture() {
+        return directory.isBacklogged() ? getWritableFuture() : WRITABLE;
     }
 
     @Override
@@ -155,8 +212,11 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         isClosed = true;
         memoryBatches.clear();
         extents.clear();
-        directory.memory.addBytes(-memoryBytes);
+        directory.memory.addBytes(-memoryBytes - cacheBytes);
         memoryBytes = 0;
+        cacheBytes = 0;
+        cachedSlice = null;
+        countUnwrittenBytes(0);
         file.close();
     }
 
@@ -174,7 +234,28 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         return true;
     }
 
-    private synchronized void addToFile(ByteString bytes, int batchRowCount) {
+    private void addSlices(Batch batch) {
+        long flatBytes = Batches.getFlatBytes(batch);
+        if (flatBytes <= SLICE_BYTES
+                || batch.rowCount() == 1
+                || flatBytes > MAX_GROWTH_FACTOR * Batches.getOwnedBytes(batch)) {
+            encodeBatch(batch, flatBytes);
+            return;
+        }
+        // Rows differ in size, so this leaves a margin. A slice that is still too large is divided again.
+        int sliceRowCount = (int) Math.max(1, batch.rowCount() * (SLICE_BYTES * 7 / 8) / flatBytes);
+        for (int firstRow = 0; firstRow < batch.rowCount(); firstRow += sliceRowCount) {
+            addSlices(batch.sliceRows(firstRow, Math.min(sliceRowCount, batch.rowCount() - firstRow)));
+        }
+    }
+
+    private void encodeBatch(Batch batch, long flatBytes) {
+        ByteString bytes = BatchCodec.encodeBatch(batch);
+        long valueCount = (long) batch.rowCount() * batch.columns().length;
+        addToFile(bytes, batch.rowCount(), Math.min(flatBytes, bytes.size() + DECODED_BYTES_PER_VALUE * valueCount));
+    }
+
+    private synchronized void addToFile(ByteString bytes, int batchRowCount, long decodedBytes) {
         if (isClosed) {
             return;
         }
@@ -194,7 +275,9 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         extents.add(new Extent(fileBytes, bytes.size(), 0, bytes));
         fileBytes += bytes.size();
         rowCount += batchRowCount;
-        if (writableFuture.state() == Future.State.SUCCESS && getUnwrittenBytes() > MAX_UNWRITTEN_BYTES) {
+        maxDecodedBytes = Math.max(maxDecodedBytes, decodedBytes);
+        countUnwrittenBytes(getUnwrittenBytes());
+        if (writableFuture.state() == Future.State.SUCCESS && getUnwrittenBytes() > getMaxUnwrittenBytes()) {
             writableFuture = directory.getWatchdog().watchFuture(new CompletableFuture<>());
         }
         if (extents.size() == writtenExtentCount + 1) {
@@ -233,13 +316,24 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             if (writtenExtentCount < extents.size()) {
                 writeExecutor.execute(this::writeExtent);
             }
-            if (getUnwrittenBytes() > MAX_UNWRITTEN_BYTES / 2) {
+            countUnwrittenBytes(getUnwrittenBytes());
+            if (getUnwrittenBytes() > getMaxUnwrittenBytes() / 2) {
                 return;
             }
             blocked = writableFuture;
             writableFuture = WRITABLE;
         }
         blocked.complete(null);
+    }
+
+    private long getMaxUnwrittenBytes() {
+        return directory.isBacklogged() ? 0 : MAX_UNWRITTEN_BYTES;
+    }
+
+    @GuardedBy("this")
+    private void countUnwrittenBytes(long byteCount) {
+        directory.unwrittenBytes.addAndGet(byteCount - countedUnwrittenBytes);
+        countedUnwrittenBytes = byteCount;
     }
 
     @GuardedBy("this")

@@ -17,11 +17,13 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SpoolDirectory {
 
     private static final int WRITER_THREAD_COUNT = 4;
+    private static final long MIN_BACKLOG_BYTES = 8 << 20;
 
     private final Path directory;
     final MemoryQuota memory;
     private final DiskLimit diskLimit;
     private final AtomicLong diskBytes = new AtomicLong();
+    final AtomicLong unwrittenBytes = new AtomicLong();
     final Executor writeExecutor;
     private final DiskWatchdog watchdog;
 
@@ -59,6 +61,11 @@ public final class SpoolDirectory {
 
     public long getDiskBytes() {
         return diskBytes.get();
+    }
+
+    /** Whether the batches that wait for the disk take as much of the heap as the results in memory may. */
+    boolean isBacklogged() {
+        return unwrittenBytes.get() > Math.max(MIN_BACKLOG_BYTES, memory.getLimitBytes());
     }
 
     boolean isHalfFull() {

@@ -147,6 +147,32 @@ class AdmissionControllerTest {
                 .hasMessageContaining("the cluster is overloaded");
     }
 
+    @Test
+    void queriesThatHaveLeftTheShortLaneStillCountTowardTheBoundOfTheHeap() {
+        AdmissionController bounded = new AdmissionController(nowNanos::get, 1, () -> false, 20);
+        ShareOwner owner = ShareOwner.ofRole(1);
+        List<Slot> slots = Stream.generate(() -> bounded.requestSlot(owner, UNLIMITED, true, false))
+                .limit(40)
+                .toList();
+        for (int round = 0; round < 10; round++) {
+            nowNanos.addAndGet(AdmissionController.MAX_QUEUE_TIME.toNanos() / 2);
+            bounded.admitWaiters();
+        }
+
+        assertThat(slots).filteredOn(AdmissionControllerTest::isGranted).hasSize(20);
+        assertThat(slots.get(20).getGrantFuture())
+                .as("a waiter, which is not refused")
+                .isNotDone();
+        assertThat(List.of(
+                        bounded.requestCatalogSlot(owner, UNLIMITED),
+                        bounded.requestSlot(owner, UNLIMITED, false, false),
+                        bounded.requestSlot(ShareOwner.ofRole(2), UNLIMITED, true, false)))
+                .allMatch(AdmissionControllerTest::isGranted);
+        slots.get(0).close();
+        slots.get(1).markLarge();
+        assertThat(slots).filteredOn(AdmissionControllerTest::isGranted).hasSize(21);
+    }
+
     private List<Slot> requestSlots(int slotCount, int roleId, long roleLimit, boolean isShort) {
         return Stream.generate(() -> controller.requestSlot(ShareOwner.ofRole(roleId), roleLimit, isShort, false))
                 .limit(slotCount)

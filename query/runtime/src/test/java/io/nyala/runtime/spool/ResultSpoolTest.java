@@ -7,6 +7,8 @@ import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.execution.spill.DiskLimit;
 import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
+import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -76,6 +80,45 @@ class ResultSpoolTest {
             assertThat(spool.getWritableFuture()).isCompletedExceptionally();
             assertThat(spool.readBatch(0).getRow(TEXT_TYPES, 0)).isEqualTo(TEXT_BATCH.getRow(TEXT_TYPES, 0));
         }
+    }
+
+    @Test
+    void storesRowsOfUnevenSizeInSlicesButARepeatedValueOnce(@TempDir Path directory) {
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(1L << 30), Runnable::run);
+        List<List<String>> rows = IntStream.range(0, 2000)
+                .mapToObj(row -> List.of(row + "x".repeat(row < 1500 ? 1 : 10_000)))
+                .toList();
+        try (ResultSpool spool = spools.createSpool();
+                ResultSpool repeated = spools.createSpool()) {
+            spool.broadcastBatch(Batch.fromRows(TEXT_TYPES, rows));
+            repeated.broadcastBatch(new Batch(
+                    new Vector[] {ConstantVector.of(DataType.TEXT, "x".repeat(100_000), 1000)}, 1000));
+
+            List<List<Object>> readRows = new ArrayList<>();
+            spool.readBatches()
+                    .forEachRemaining(batch -> IntStream.range(0, batch.rowCount())
+                            .forEach(row -> readRows.add(batch.getRow(TEXT_TYPES, row))));
+            assertThat(readRows).isEqualTo(rows);
+            assertThat(spool.getMaxDecodedBytes()).isLessThanOrEqualTo(ResultSpool.SLICE_BYTES);
+            assertThat(repeated.getTotalBytes()).isLessThan(200_000);
+        }
+    }
+
+    @Test
+    void theUnwrittenBatchesOfAllSpoolsHaveABound(@TempDir Path directory) {
+        Queue<Runnable> writes = new ArrayDeque<>();
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(1L << 30), writes::add);
+        List<ResultSpool> results =
+                Stream.generate(spools::createSpool).limit(100).toList();
+
+        results.forEach(spool -> spool.broadcastBatch(TEXT_BATCH));
+
+        CompletableFuture<Void> backlog = results.getLast().getBacklogFuture();
+        assertThat(backlog).isNotDone();
+        writes.forEach(Runnable::run);
+        assertThat(backlog).isCompleted();
+        results.forEach(ResultSpool::close);
+        assertThat(spools.unwrittenBytes).hasValue(0);
     }
 
     @Test

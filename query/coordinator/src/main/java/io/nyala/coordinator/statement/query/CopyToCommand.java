@@ -33,7 +33,7 @@ public record CopyToCommand(Statement.CopyTo copy) implements Command {
                 copy.options(), false, columns.stream().map(ResultColumn::name).toList());
         Session session = context.getSession();
         try (RowSource rows = select.execute(context).rows();
-                SendReservation _ = new SendReservation(session, rows)) {
+                SendReservation _ = new SendReservation(session, rows, 0)) {
             CopyWriter writer = new CopyWriter(
                     session.getChannel(),
                     options,
@@ -52,7 +52,7 @@ public record CopyToCommand(Statement.CopyTo copy) implements Command {
     private CommandResult writeParquet(StatementContext context, SelectCommand select, List<ResultColumn> columns) {
         Session session = context.getSession();
         try (RowSource rows = select.execute(context).rows();
-                SendReservation _ = new SendReservation(session, rows)) {
+                SendReservation _ = new SendReservation(session, rows, ParquetCopyWriter.MAX_ROW_GROUP_BYTES)) {
             ParquetCopyWriter writer = new ParquetCopyWriter(
                     session.getChannel(),
                     columns,

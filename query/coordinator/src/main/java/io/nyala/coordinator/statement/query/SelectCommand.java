@@ -57,8 +57,7 @@ public final class SelectCommand implements Explainable {
         return new CommandResult(
                 "SELECT",
                 true,
-                new RowSource(result.rows()::readBatches, result::close)
-                        .withMaxBatchBytes(result.rows().getMaxEncodedBytes()));
+                RowSource.ofSpool(result.rows(), getPlanned(context).columns().size(), result::close));
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.nyala.coordinator.system.Partition;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.spool.ResultSpool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
@@ -30,16 +31,25 @@ public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Co
         TableMetadata table = getTable(context);
         context.recordRead(table, true);
         List<DataType> types = ResultColumn.getTypes(getColumns(table));
-        Iterable<Batch> batches = () -> Partition.streamPartitions(table)
-                .map(partition -> {
-                    List<Object> row = new ArrayList<>(partition.values());
-                    row.addAll(List.of(partition.fileCount(), partition.rowCount(), partition.sizeBytes()));
-                    return row;
-                })
-                .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
-                .map(rows -> Batch.fromRows(types, rows))
-                .iterator();
-        return new CommandResult("SHOW", false, new RowSource(batches, () -> {}));
+        ResultSpool spool =
+                context.getSession().getServices().runner().getSpools().createSpool();
+        try {
+            Partition.streamPartitions(table)
+                    .map(partition -> {
+                        List<Object> row = new ArrayList<>(partition.values());
+                        row.addAll(List.of(partition.fileCount(), partition.rowCount(), partition.sizeBytes()));
+                        return row;
+                    })
+                    .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
+                    .forEach(rows -> {
+                        context.awaitResult(spool.getWritableFuture().copy());
+                        spool.broadcastBatch(Batch.fromRows(types, rows));
+                    });
+        } catch (RuntimeException | Error e) {
+            spool.close();
+            throw e;
+        }
+        return new CommandResult("SHOW", false, RowSource.ofSpool(spool, types.size(), spool::close));
     }
 
     private TableMetadata getTable(StatementContext context) {

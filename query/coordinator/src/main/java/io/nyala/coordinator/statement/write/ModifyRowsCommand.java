@@ -8,7 +8,6 @@ import io.nyala.coordinator.modification.BufferedUpsert;
 import io.nyala.coordinator.modification.Modification;
 import io.nyala.coordinator.modification.UpsertPartitions;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.coordinator.statement.query.SelectCommand;
@@ -85,7 +84,7 @@ public final class ModifyRowsCommand implements Explainable {
         Modification applied = applyChanges(context, false);
         String commandTag = statement.upsert() == null ? statement.command() : "INSERT 0";
         if (!statement.returning().isEmpty()) {
-            return new CommandResult(commandTag, true, new RowSource(applied::readReturnedRows, applied::close));
+            return new CommandResult(commandTag, true, applied.readReturnedRows());
         }
         applied.close();
         return CommandResult.ofTag(commandTag + " " + applied.getReportedRowCount());

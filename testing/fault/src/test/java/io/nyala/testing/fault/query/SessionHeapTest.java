@@ -1,0 +1,207 @@
+package io.nyala.testing.fault.query;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGConnection;
+
+/** Compares the live heap of a worker with its charged bytes, while many sessions stay in one state. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SessionHeapTest {
+    private static final String WORKER = "worker-1";
+    private static final int SESSION_COUNT = 100;
+
+    /** With the limit of 1,000 sessions, this is about half of the heap. */
+    private static final long MAX_UNCHARGED_BYTES_PER_SESSION = 200 << 10;
+
+    private static final List<String> QUOTA_NAMES = List.of("results", "statements", "sessions", "senders");
+
+    private static LocalCluster cluster;
+
+    private final List<Connection> connections = new ArrayList<>();
+    private long idleHeapBytes;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws SQLException {
+        cluster = LocalCluster.start(directory, 1, 1, 400 << 20, Map.of("query-threads", "2"));
+        cluster.executeSql(0, """
+                CREATE TABLE notes AS SELECT id, repeat(md5(id::text), 30) AS body FROM generate_series(1, 2000) id;
+                CREATE TABLE readings PARTITIONED BY (device) AS SELECT id, id AS device FROM generate_series(1, 1000) id;
+                CREATE TABLE wide AS SELECT %s;
+                CREATE ROLE analyst LOGIN PASSWORD 'secret'""".formatted(joinParts(300, ", ", "1 AS c%d")));
+        cluster.executeSql(0, """
+                CREATE VIEW branches AS %s;
+                CREATE VIEW listed AS SELECT id FROM notes WHERE id IN (%s);
+                GRANT SELECT ON notes, readings, branches, listed TO analyst;
+                ALTER ROLE analyst SET query_cache = off;
+                CREATE RESOURCE GROUP reporting WITH (max_concurrent_queries = 1)""".formatted(
+                joinParts(20, " UNION ALL ", "SELECT * FROM wide WHERE c0 > -%d"), joinParts(10_000, ",", "%d")));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void openSessions() throws Exception {
+        while (connections.size() < SESSION_COUNT) {
+            connections.add(DriverManager.getConnection(
+                    cluster.getJdbcUrl(0) + "?preferQueryMode=simple&receiveBufferSize=4096", "analyst", "secret"));
+        }
+        idleHeapBytes = measureLiveHeap();
+    }
+
+    @AfterEach
+    void checkThatNothingStaysCharged() throws SQLException {
+        for (Connection connection : connections) {
+            connection.abort(Runnable::run);
+        }
+        waitUntil("the quotas are free", () -> readChargedBytes() == 0);
+        cluster.executeSql(0, "ALTER ROLE analyst RESOURCE GROUP NONE");
+        assertThat(cluster.readLog(WORKER)).doesNotContain("OutOfMemoryError");
+    }
+
+    static Stream<Named<String>> listLargePlans() {
+        return Stream.of(
+                Named.of(
+                        "file lists",
+                        "SELECT count(*) FROM (%s) s"
+                                .formatted(joinParts(8, " UNION ALL ", "SELECT id FROM readings WHERE id %% 7 <> %d"))),
+                Named.of(
+                        "a long list",
+                        "SELECT count(*) FROM notes WHERE id IN (%s)".formatted(joinParts(10_000, ",", "%d"))),
+                Named.of("a wide view", "SELECT * FROM branches LIMIT 1"),
+                Named.of("a view with a long list", "SELECT count(*) FROM listed"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLargePlans")
+    void queuedStatementsAreChargedAndDelayNoOtherRole(String sql) throws Exception {
+        List<List<String>> expectedRows = cluster.executeSql(0, sql);
+        cluster.executeSql(0, "ALTER ROLE analyst RESOURCE GROUP reporting");
+        Connection sleeper = connections.getFirst();
+        var _ = QueryCluster.startQuery(sleeper, "SELECT pg_sleep(3600)");
+        waitUntil("the sleeper runs", () -> countSessions("state = 'running' AND text LIKE 'SELECT pg_sleep%'") == 1);
+        List<CompletableFuture<QueryCluster.Result>> results = connections.stream()
+                .skip(1)
+                .map(connection -> QueryCluster.startQuery(connection, sql))
+                .toList();
+
+        // A statement that waits before it is parsed is not listed.
+        int minQueuedCount = sql.length() > 10_000 ? 20 : results.size();
+        waitUntil(
+                "the statements are queued",
+                () -> countSessions("state = 'running'") == 1 && countSessions("state = 'queued'") >= minQueuedCount);
+
+        checkHeap();
+        assertThat(cluster.executeSql(0, sql)).isEqualTo(expectedRows);
+        for (Connection connection : connections.subList(0, SESSION_COUNT - 5).reversed()) {
+            connection.abort(Runnable::run);
+        }
+        for (CompletableFuture<QueryCluster.Result> result : results.subList(results.size() - 5, results.size())) {
+            assertThat(result.join().rows()).isEqualTo(expectedRows);
+        }
+    }
+
+    @Test
+    void partlyReadCursorsHoldOnlyChargedMemory() throws Exception {
+        for (Connection connection : connections) {
+            LocalCluster.executeSql(
+                    connection, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM notes ORDER BY id; MOVE 99 c");
+            assertThat(LocalCluster.executeSql(connection, "FETCH 1 c")).hasSize(1);
+        }
+
+        checkHeap();
+        assertThat(LocalCluster.executeSql(connections.getLast(), "FETCH ALL c"))
+                .map(List::getFirst)
+                .isEqualTo(IntStream.rangeClosed(101, 2000)
+                        .mapToObj(Integer::toString)
+                        .toList());
+    }
+
+    /** The queries start at once, and each result exceeds the buffers of its socket. */
+    @Test
+    void aBurstOfResultsThatNobodyReadsHoldsOnlyChargedMemory() throws Exception {
+        String sql = "COPY (SELECT body || repetition FROM notes, generate_series(1, 3) repetition) TO STDOUT";
+        List<CompletableFuture<Void>> starts = connections.stream()
+                .map(connection -> CompletableFuture.runAsync(
+                        () -> {
+                            try {
+                                connection
+                                        .unwrap(PGConnection.class)
+                                        .getCopyAPI()
+                                        .copyOut(sql)
+                                        .readFromCopy();
+                            } catch (SQLException e) {
+                                throw new IllegalStateException(e);
+                            }
+                        },
+                        Thread::startVirtualThread))
+                .toList();
+        starts.forEach(CompletableFuture::join);
+
+        checkHeap();
+        assertThat(cluster.executeSql(0, "SELECT * FROM notes")).hasSize(2000);
+    }
+
+    private void checkHeap() throws IOException, InterruptedException {
+        // Sessions only add charges meanwhile, so the charges are read last.
+        long addedBytes = measureLiveHeap() - idleHeapBytes;
+        assertThat((addedBytes - readChargedBytes()) / SESSION_COUNT)
+                .as("the uncharged bytes per session")
+                .isLessThan(MAX_UNCHARGED_BYTES_PER_SESSION);
+    }
+
+    private static int countSessions(String condition) throws SQLException {
+        return cluster.executeSql(0, "SELECT 1 FROM system.queries WHERE user_name = 'analyst' AND " + condition)
+                .size();
+    }
+
+    private static long readChargedBytes() {
+        return QUOTA_NAMES.stream()
+                .mapToLong(
+                        name -> (long) cluster.readMetric(WORKER, "nyala_buffer_memory_bytes{quota=\"" + name + "\"}"))
+                .sum();
+    }
+
+    private static long measureLiveHeap() throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "jcmd").toString(),
+                        Long.toString(cluster.findProcess(WORKER).orElseThrow().pid()),
+                        "GC.class_histogram")
+                .redirectErrorStream(true)
+                .start();
+        String histogram = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+        assertThat(process.waitFor()).as(histogram).isZero();
+        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+    }
+
+    private static String joinParts(int partCount, String separator, String format) {
+        return IntStream.range(0, partCount).mapToObj(format::formatted).collect(Collectors.joining(separator));
+    }
+}
