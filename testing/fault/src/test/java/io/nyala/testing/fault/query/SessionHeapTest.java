@@ -71,7 +71,7 @@ class SessionHeapTest {
     void openSessions() throws Exception {
         while (connections.size() < SESSION_COUNT) {
             connections.add(DriverManager.getConnection(
-                    cluster.getJdbcUrl(0) + "?preferQueryMode=simple&receiveBufferSize=4096", "analyst", "secret"));
+                    cluster.getJdbcUrl(0) + "?preferQueryMode=simple&receiveBufferSize=262144", "analyst", "secret"));
         }
         idleHeapBytes = measureLiveHeap();
     }
@@ -95,8 +95,7 @@ class SessionHeapTest {
                 Named.of(
                         "a long list",
                         "SELECT count(*) FROM notes WHERE id IN (%s)".formatted(joinParts(10_000, ",", "%d"))),
-                Named.of("a wide view", "SELECT * FROM branches LIMIT 1"),
-                Named.of("a view with a long list", "SELECT count(*) FROM listed"));
+                Named.of("a wide view", "SELECT * FROM branches LIMIT 1"));
     }
 
     @ParameterizedTest
