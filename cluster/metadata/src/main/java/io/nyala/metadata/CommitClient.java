@@ -10,8 +10,13 @@ import java.util.function.Supplier;
  *
  * @param order the session and the keys of the commit
  * @param connectedNanos a time of the control loop's clock at which the client had not closed its connection
+ * @param startNanos the time of that clock at which the session began to send the commit
  * @param prober completes normally if the connection was still open at its call. It must not block
  * @param cancellationCheck may throw to end a long verification before the commit is sent
  */
 public record CommitClient(
-        ClientOrder order, long connectedNanos, Supplier<CompletableFuture<?>> prober, Runnable cancellationCheck) {}
+        ClientOrder order,
+        long connectedNanos,
+        long startNanos,
+        Supplier<CompletableFuture<?>> prober,
+        Runnable cancellationCheck) {}

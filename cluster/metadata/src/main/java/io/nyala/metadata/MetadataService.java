@@ -42,7 +42,7 @@ public interface MetadataService {
 
     /**
      * Completes once getFencedSnapshot shows every commit that has ended with STATEMENT_COMPLETION_UNKNOWN and that will take
-     * effect, with the version of the last one that it may have omitted after that error.
+     * effect, or whose client has disconnected, with the version of the last one that it may have omitted after that.
      * It needs the catalog, and fails within timeout. The default suits a service whose commits never have that outcome.
      */
     default CompletableFuture<Long> waitForOverdueCommits(Duration timeout) {

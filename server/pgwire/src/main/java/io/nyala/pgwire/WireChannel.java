@@ -1,5 +1,6 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.format.OutputBuffer;
@@ -63,7 +64,10 @@ final class WireChannel implements ClientChannel {
     public void verifyAfterDelay() {
         long silenceCount = receiver.getSilenceCount();
         if (silenceCount != verifiedSilenceCount) {
-            verifyConnection();
+            probeClient(1, SHORT_PROBE_INTERVAL);
+            if (receiver.hasReceivedTerminate()) {
+                probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+            }
             verifiedSilenceCount = silenceCount;
         }
         for (long pauseCount = pauseCounter.countPauses();
@@ -74,11 +78,14 @@ final class WireChannel implements ClientChannel {
         }
     }
 
+    /** Terminate counts as the close, since no probe can tell a client that still reads from one whose reset is lost. */
     @Override
     public void verifyConnection() {
         probeClient(1, SHORT_PROBE_INTERVAL);
         if (receiver.hasReceivedTerminate()) {
-            probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+            throw new ConnectionException(
+                    SqlState.CONNECTION_FAILURE,
+                    "the client has sent Terminate, and other writes have overtaken its commit");
         }
     }
 
@@ -140,6 +147,8 @@ final class WireChannel implements ClientChannel {
         if (receiver.hasInputEnded()) {
             throw ConnectionException.ofLostConnection();
         }
-        lastProbeStartNanos = startNanos;
+        if (!receiver.hasReceivedTerminate()) {
+            lastProbeStartNanos = startNanos;
+        }
     }
 }

@@ -76,4 +76,17 @@ class WireChannelTest {
                 .as("the parts between the probes, of which a relay absorbs two")
                 .hasSizeGreaterThan(4);
     }
+
+    /** The probes cause no reset here, as when the link to a client that has closed its connection drops them. */
+    @Test
+    void unansweredProbeDoesNotProveThatATerminatedClientWaits() throws IOException {
+        client.getOutputStream().write(TERMINATE);
+        receiver.receiveMessage(() -> {});
+        long connectedNanos = channel.getConnectedNanos();
+
+        channel.verifyAfterDelay();
+
+        assertThat(channel.getConnectedNanos()).isEqualTo(connectedNanos);
+        assertThatThrownBy(channel::verifyConnection).isInstanceOf(ConnectionException.class);
+    }
 }

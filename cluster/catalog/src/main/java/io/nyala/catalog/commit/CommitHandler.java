@@ -33,7 +33,7 @@ public final class CommitHandler {
     private static final long MAX_PENDING_COMMIT_BYTES = HeapBudget.getHeapBytes() / 32;
 
     private static final CommitResponse OVERTAKEN_REFUSAL =
-            createRefusal("other sessions keep changing the same objects").toBuilder()
+            createRefusal("other sessions keep writing while the commit is delayed").toBuilder()
                     .setIsOvertaken(true)
                     .build();
 
@@ -124,6 +124,7 @@ public final class CommitHandler {
         if (stopped) {
             return CompletableFuture.failedFuture(createStoppedError());
         }
+        recentWrites.recordBarrier();
         CompletableFuture<Void> decisions =
                 CompletableFuture.allOf(stability.waitUntilEpochIsConfirmed(), pendingCommits.waitForOverdueCommits());
         List<String> blockingNames =
@@ -228,6 +229,7 @@ public final class CommitHandler {
         CompletableFuture<CommitResponse> refusal = new CompletableFuture<>();
         return runtime.log()
                 .appendCommit(request.toBuilder().clearClientOrder().build(), () -> {
+                    pendingCommits.recordAppend(request);
                     if (stopped || clock.isExpired(request)) {
                         refusal.complete(createRefusal("the commit did not reach the catalog's log in time"));
                     } else if (!recentWrites.tryRecordWrite(request.getClientOrder())) {

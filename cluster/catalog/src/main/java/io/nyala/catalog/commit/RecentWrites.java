@@ -6,13 +6,14 @@ import io.nyala.metadata.proto.ClientOrder;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** When one leader last logged a commit with each key of a ClientOrder. Thread-safe. */
+/** When one leader last logged a commit with each key of a ClientOrder, and last received a barrier. Thread-safe. */
 final class RecentWrites {
     private static final int MAX_ENTRY_COUNT = 50_000;
 
     private record Access(long key, boolean isExclusive) {}
 
-    private record Write(long sessionId, long nanos) {}
+    /** @param otherNanos the time of the last write of another session than sessionId */
+    private record Write(long sessionId, long nanos, long otherNanos) {}
 
     private final MonotonicClock clock;
 
@@ -24,14 +25,23 @@ final class RecentWrites {
     @GuardedBy("this")
     private long horizonNanos;
 
+    @GuardedBy("this")
+    private long barrierNanos;
+
     RecentWrites(MonotonicClock clock) {
         this.clock = clock;
         horizonNanos = clock.getNanos();
+        barrierNanos = horizonNanos;
     }
 
-    /** Whether another session may have logged a conflicting commit after order's connected_nanos. */
+    /** A write is about to take its snapshot. It may change anything, or nothing because of what that snapshot lacks. */
+    synchronized void recordBarrier() {
+        barrierNanos = clock.getNanos();
+    }
+
+    /** Whether another session may have logged a conflicting commit after order's connected_nanos, or begun a write after its barrier_nanos. */
     synchronized boolean isOvertaken(ClientOrder order) {
-        boolean isOvertaken = false;
+        boolean isOvertaken = order.hasBarrierNanos() && barrierNanos - order.getBarrierNanos() >= 0;
         for (long key : order.getSharedKeysList()) {
             isOvertaken |= hasLaterWrite(order, new Access(key, true));
         }
@@ -46,12 +56,11 @@ final class RecentWrites {
         if (isOvertaken(order)) {
             return false;
         }
-        Write write = new Write(order.getSessionId(), clock.getNanos());
         for (long key : order.getSharedKeysList()) {
-            lastWrites.putLast(new Access(key, false), write);
+            recordWrite(order, new Access(key, false));
         }
         for (long key : order.getExclusiveKeysList()) {
-            lastWrites.putLast(new Access(key, true), write);
+            recordWrite(order, new Access(key, true));
         }
         while (lastWrites.size() > MAX_ENTRY_COUNT) {
             horizonNanos = lastWrites.pollFirstEntry().getValue().nanos();
@@ -59,11 +68,21 @@ final class RecentWrites {
         return true;
     }
 
-    /** A session's own write hides the earlier ones, which is right: its client was connected after them. */
+    private synchronized void recordWrite(ClientOrder order, Access access) {
+        lastWrites.putLast(
+                access, new Write(order.getSessionId(), clock.getNanos(), findOtherWriteNanos(order, access)));
+    }
+
     private synchronized boolean hasLaterWrite(ClientOrder order, Access access) {
+        return findOtherWriteNanos(order, access) - order.getConnectedNanos() >= 0;
+    }
+
+    /** Returns a time after which no session but that of order has logged access. */
+    private synchronized long findOtherWriteNanos(ClientOrder order, Access access) {
         Write write = lastWrites.get(access);
-        return write == null
-                ? horizonNanos - order.getConnectedNanos() >= 0
-                : write.sessionId() != order.getSessionId() && write.nanos() - order.getConnectedNanos() >= 0;
+        if (write == null) {
+            return horizonNanos;
+        }
+        return write.sessionId() == order.getSessionId() ? write.otherNanos() : write.nanos();
     }
 }

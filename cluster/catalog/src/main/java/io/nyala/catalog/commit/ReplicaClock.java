@@ -34,7 +34,7 @@ public final class ReplicaClock {
                 && runtime.rules().contains(FenceRule.COMMIT_EXPIRES);
     }
 
-    private long getNanos() {
+    long getNanos() {
         return runtime.transport().getControlLoop().getNanos();
     }
 }

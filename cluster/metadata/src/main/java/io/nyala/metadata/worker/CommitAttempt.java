@@ -55,6 +55,9 @@ final class CommitAttempt {
      */
     private static final long FIRST_PROBE_LEASE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** A commit that reaches the log within this time needs no probe for the barriers of other writes. */
+    private static final long SEND_NANOS = Duration.ofMillis(100).toNanos();
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
@@ -81,6 +84,12 @@ final class CommitAttempt {
     private long connectedNanos;
     private long probeLeaseNanos;
 
+    /** The start of the commit, or of its last successful probe. */
+    private long verifiedNanos;
+
+    /** Whether the commit has waited in the queue of bulk commits since verifiedNanos. */
+    private boolean hasQueued;
+
     /** True from the start of a probe until it has succeeded. */
     private boolean isProbePending;
 
@@ -102,6 +111,7 @@ final class CommitAttempt {
                 requestBuilder.setChanges(ChangeWriter.encodeChanges(changes)).build();
         this.client = client;
         this.connectedNanos = client == null ? 0 : client.connectedNanos();
+        this.verifiedNanos = client == null ? 0 : client.startNanos();
         this.rules = runtime.rules();
         this.changes = changes;
         this.encodingExecutor = runtime.backgroundExecutor();
@@ -187,11 +197,16 @@ final class CommitAttempt {
                                 addressedLeader = null;
                                 lastObstacle = NyalaException.from(error).getMessage();
                             } else if (response.getQueued()) {
+                                hasQueued = true;
                                 extendDeadline(controlLoop.getNanos() - requestNanos);
                                 requestAdmission(leader);
                             } else if (undecidedCount == 0
                                     && queuedNanos - recordedQueueNanos > MAX_UNRECORDED_QUEUE_NANOS) {
                                 advanceTime(leader);
+                            } else if (hasQueued && client != null) {
+                                // A refusal would lose the admission.
+                                addressedLeader = null;
+                                probeClient(client);
                             } else {
                                 sendCommit(leader, link.recordReading(leader, response.getReading()));
                             }
@@ -240,7 +255,9 @@ final class CommitAttempt {
             builder.setDeadline(reading.convertTime(deadlineNanos));
             if (client != null) {
                 builder.setClientOrder(client.order().toBuilder()
-                        .setConnectedNanos(reading.convertTime(connectedNanos).getNanos()));
+                        .setConnectedNanos(reading.convertTime(connectedNanos).getNanos())
+                        .setBarrierNanos(
+                                reading.convertTime(computeBarrierNanos()).getNanos()));
             }
         }
         CommitRequest copy = builder.setSenderVersion(baseVersion)
@@ -253,6 +270,14 @@ final class CommitAttempt {
         connection
                 .request(MetadataMessages.COMMIT, copy, CommitResponse.parser(), timeout)
                 .whenCompleteAsync((response, error) -> handleResponse(leader, copy, response, error), controlLoop);
+    }
+
+    /** Returns the time from which a barrier makes the catalog ask for a probe. A bulk commit is staged before it is logged. */
+    private long computeBarrierNanos() {
+        int sizeBytes = request.getChanges().size();
+        long stagingSeconds = sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES ? 1 + sizeBytes / BYTES_PER_EXTRA_SECOND : 0;
+        long sendEndNanos = verifiedNanos + SEND_NANOS + TimeUnit.SECONDS.toNanos(stagingSeconds);
+        return sendEndNanos - connectedNanos > 0 ? sendEndNanos : connectedNanos;
     }
 
     private void handleResponse(
@@ -294,6 +319,8 @@ final class CommitAttempt {
                 .whenCompleteAsync(
                         (_, error) -> {
                             if (error == null) {
+                                verifiedNanos = probeStartNanos;
+                                hasQueued = false;
                                 connectedNanos = probeStartNanos + probeLeaseNanos;
                                 probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);
                                 isProbePending = false;

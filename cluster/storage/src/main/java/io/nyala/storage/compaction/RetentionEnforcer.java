@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -28,7 +30,6 @@ public record RetentionEnforcer(ClusterServices services) {
     /** Asks for the receiver's wall clock, in milliseconds. */
     private static final int TIME_MESSAGE = 185;
 
-    private static final int CONSULTED_PEER_COUNT = 2;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
     public void registerHandler() {
@@ -76,13 +77,21 @@ public record RetentionEnforcer(ClusterServices services) {
                 : Optional.empty();
     }
 
-    /** Returns the earliest time of several workers, so that one clock that is ahead drops no data. */
+    /** Returns the earliest time of several workers, so that one clock that is ahead drops no data. Throws if too few run. */
     private Instant readEarliestTime() {
-        List<String> peerNames = services.membership().getView().getAvailableWorkers().stream()
+        MembershipView view = services.membership().getView();
+        int clockCount = ClockQuorum.countRequiredClocks(services.metadata().getSnapshot(), view);
+        List<String> peerNames = view.getWorkers().stream()
                 .map(WorkerInfo::name)
-                .filter(name -> !name.equals(services.getLocalName()))
-                .limit(CONSULTED_PEER_COUNT)
+                .filter(name -> view.isAlive(name) && !name.equals(services.getLocalName()))
+                .limit(Math.max(0, clockCount - 1))
                 .toList();
+        if (peerNames.size() + 1 < clockCount) {
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "the clocks of %d workers must agree, but only %d are alive"
+                            .formatted(clockCount, peerNames.size() + 1));
+        }
         long earliestMillis = System.currentTimeMillis();
         for (String name : peerNames) {
             earliestMillis = Math.min(

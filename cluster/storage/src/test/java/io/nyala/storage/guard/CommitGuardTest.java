@@ -412,7 +412,7 @@ class CommitGuardTest {
                             List.of(new Change.SetWorkerLifecycle("a", WorkerLifecycle.REMOVED)),
                             List.of(),
                             true,
-                            new CommitClient(ClientOrder.getDefaultInstance(), 0, CompletableFuture::new, () -> {
+                            new CommitClient(ClientOrder.getDefaultInstance(), 0, 0, CompletableFuture::new, () -> {
                                 throw cancellation;
                             }),
                             MetadataService.TIMEOUT))

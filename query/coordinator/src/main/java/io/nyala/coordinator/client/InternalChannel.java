@@ -5,6 +5,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.runtime.history.QueryHistory;
 import java.io.InputStream;
+import java.util.concurrent.TimeUnit;
 
 /** The channel of a session inside the worker, whose statements the query history does not list. */
 public class InternalChannel implements ClientChannel {
@@ -16,6 +17,12 @@ public class InternalChannel implements ClientChannel {
     @Override
     public long getRequestNanos() {
         return System.nanoTime();
+    }
+
+    /** The session never gives up a commit, so no other write waits for one or overtakes it. */
+    @Override
+    public long getConnectedNanos() {
+        return System.nanoTime() + TimeUnit.DAYS.toNanos(1);
     }
 
     @Override

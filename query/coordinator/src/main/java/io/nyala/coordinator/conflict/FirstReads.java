@@ -99,8 +99,7 @@ final class FirstReads {
         compareWithFirstRead(committedSnapshot, tableId, (readTable, table) -> {
             for (Column column : WriteBackChecks.findReplacedColumns(readTable, table)) {
                 if (mayUseAny || columnIds.contains(column.id())) {
-                    throw Conflicts.createConflict("the concurrent replacement of column \"%s\" of table \"%s\""
-                            .formatted(column.name(), table.getName()));
+                    throw createColumnConflict(table, column);
                 }
             }
         });
@@ -130,7 +129,7 @@ final class FirstReads {
                     .filter(relation -> relation.getId() == readTableId)
                     .isPresent();
             if (hadSameName && readTableId != table.getId()) {
-                throw Conflicts.createConflict("the concurrent replacement of table \"" + table.getName() + "\"");
+                throw createTableConflict(table);
             }
         });
     }
@@ -143,5 +142,14 @@ final class FirstReads {
 
     private static NyalaException createRereadConflict(TableMetadata table) {
         return Conflicts.createConflict("the concurrent replacement of a column of table \"" + table.getName() + "\"");
+    }
+
+    static NyalaException createColumnConflict(TableMetadata table, Column column) {
+        return Conflicts.createConflict("the concurrent replacement of column \"%s\" of table \"%s\""
+                .formatted(column.name(), table.getName()));
+    }
+
+    static NyalaException createTableConflict(Relation table) {
+        return Conflicts.createConflict("the concurrent replacement of table \"" + table.getName() + "\"");
     }
 }

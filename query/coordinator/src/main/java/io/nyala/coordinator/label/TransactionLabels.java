@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -201,7 +202,8 @@ public final class TransactionLabels {
 
     /** Whether snapshot has the label of a table whose rows the transaction writes, so that it will commit nothing. */
     public boolean isRepeated(MetadataSnapshot snapshot) {
-        return streamRowLabels().anyMatch(entry -> snapshot.hasLabel(entry.tableId(), entry.label()));
+        return streamRowLabels(statement -> !statement.isEmptyImport())
+                .anyMatch(entry -> snapshot.hasLabel(entry.tableId(), entry.label()));
     }
 
     /** @param result base with changes, which are those of createLabels */
@@ -229,9 +231,7 @@ public final class TransactionLabels {
         Set<Integer> rewrittenIds = findRewrittenIds();
         if (statements.stream().allMatch(TransactionLabels::isLoadOrCreation)) {
             // A run that finds no new file must not use up the label. Beside other writes it may be their repetition.
-            statements.stream()
-                    .filter(statement -> statement.importsNewFiles && statement.changes.isEmpty())
-                    .forEach(statement -> statement.rowTableId = 0);
+            statements.stream().filter(WriteStatement::isEmptyImport).forEach(statement -> statement.rowTableId = 0);
         }
         long statementDigest = computeStatementDigest(rewrittenIds, statement -> hashStatement(statement, true));
         List<Change> comparedChanges = listComparedChanges(changes, rewrittenIds);
@@ -248,7 +248,7 @@ public final class TransactionLabels {
         long insertionDigest = computeInsertionDigest(permanentChanges);
         boolean isEmptyLoad = permanentChanges.isEmpty()
                 && statements.stream().allMatch(statement -> statement.kind == Kind.LOAD || statement.isTemporary());
-        streamRowLabels().forEach(entry -> {
+        streamRowLabels(_ -> true).forEach(entry -> {
             // A load of the rows that the table lacks finds none when it is repeated. So does such a MERGE, whose text
             // an earlier release did not store.
             boolean matchesAny = isEmptyLoad
@@ -264,6 +264,7 @@ public final class TransactionLabels {
         List<Change.RecordLabel> sourceChecks = SourceChecks.createChecks(
                 statements, statement -> needsSourceDigests(statement, rewrittenIds), labels, snapshot);
         schemaKeys.addMarkers(labels, snapshot);
+        RemovalMarkers.addMarkers(statements, labels, snapshot);
         addMarkers(labels, snapshot);
         return Stream.concat(sourceChecks.stream(), labels.stream()).toList();
     }
@@ -464,9 +465,9 @@ public final class TransactionLabels {
         return name != null && name.isTemporary();
     }
 
-    private Stream<TableLabel> streamRowLabels() {
+    private Stream<TableLabel> streamRowLabels(Predicate<WriteStatement> filter) {
         return streamStatements()
-                .filter(statement -> isLabelled(statement) && statement.rowTableId != 0)
+                .filter(statement -> isLabelled(statement) && statement.rowTableId != 0 && filter.test(statement))
                 .map(statement -> new TableLabel(statement.rowTableId, statement.label))
                 .distinct();
     }

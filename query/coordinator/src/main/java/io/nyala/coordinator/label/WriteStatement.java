@@ -75,7 +75,7 @@ public final class WriteStatement {
     ToLongFunction<String> contextHasher = _ -> 0;
 
     /** Whether the statement is IMPORT NEW FILES. */
-    final boolean importsNewFiles;
+    private final boolean importsNewFiles;
 
     /** The table that the statement adds rows to, or whose rows it changes; otherwise 0. */
     int rowTableId;
@@ -152,6 +152,11 @@ public final class WriteStatement {
     /** A statement with IF EXISTS may find a temporary table in only one of two executions, so its text always counts. */
     boolean isIdentifiedByText() {
         return kind != Kind.LOAD && (!isTemporary() || isConditional || kind == Kind.ROW_CHANGE);
+    }
+
+    /** Whether the statement is an IMPORT NEW FILES that has found none. The commit may omit its label. */
+    boolean isEmptyImport() {
+        return importsNewFiles && changes.isEmpty();
     }
 
     void addTarget(boolean isTemporary) {

@@ -19,6 +19,7 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.LogRecords;
 import io.nyala.runtime.proto.LogRequest;
 import io.nyala.runtime.proto.LogWatermarks;
+import io.nyala.storage.compaction.ClockQuorum;
 import io.nyala.vector.Batch;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,10 +27,12 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -61,10 +64,14 @@ final class LogCollection {
     /** The earliest date of any worker, so that one wrong clock expires nothing. */
     private long epochDay = LocalDate.now(ZoneOffset.UTC).toEpochDay();
 
+    /** The workers whose dates epochDay includes. */
+    private final Set<String> clockOwnerNames = new HashSet<>();
+
     LogCollection(SystemLog log, SessionServices services, RpcTransport transport) {
         this.log = log;
         this.services = services;
         this.transport = transport;
+        clockOwnerNames.add(transport.getLocalIdentity().name());
     }
 
     static LogWatermarks readWatermarks(SystemLog log, MetadataSnapshot snapshot) throws IOException {
@@ -93,7 +100,10 @@ final class LogCollection {
                 commitRecords();
             }
         }
+        int clockCount =
+                ClockQuorum.countRequiredClocks(snapshot, services.membership().getView());
         log.findExpiry(snapshot, epochDay - retentionDays)
+                .filter(_ -> clockOwnerNames.size() >= clockCount)
                 .ifPresent(drop -> MaintenanceTransaction.runStatement(services, context -> context.addChange(drop)));
     }
 
@@ -119,7 +129,10 @@ final class LogCollection {
             LogRecords response = Futures.awaitResult(future);
             records.addAll(response.getRecordsList());
             byteCount += response.getSerializedSize();
-            epochDay = Math.min(epochDay, response.getEpochDay());
+            if (response.getEpochDay() != Long.MAX_VALUE) {
+                epochDay = Math.min(epochDay, response.getEpochDay());
+                clockOwnerNames.add(worker.name());
+            }
             if (response.getLastSequence() != 0) {
                 receivedSequences.put(worker.name(), response.getLastSequence());
             }

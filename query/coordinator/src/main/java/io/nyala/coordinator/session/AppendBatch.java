@@ -6,6 +6,7 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.transaction.CatalogCalls;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
@@ -41,10 +42,18 @@ final class AppendBatch {
     private final List<Change.RecordSequence> sequenceRecords = new ArrayList<>();
     private final AtomicReference<State> state = new AtomicReference<>(State.PREPARING);
 
+    private final CompletableFuture<NyalaException> cancellation = new CompletableFuture<>();
+
     /** Empty if nothing was committed, for a cause that may concern only one member. */
     private final CompletableFuture<OptionalLong> commitVersion = new CompletableFuture<>();
 
     private long byteCount;
+
+    /** The longest that a member had waited for the catalog when it joined. */
+    private long memberWaitNanos;
+
+    /** What the batch has added to memberWaitNanos, once it has ended. */
+    private volatile long batchWaitNanos;
 
     /** @param template supplies the table, and none of its rows */
     AppendBatch(SessionServices services, Role role, ResourceGroup resourceGroup, InsertBuffer template) {
@@ -59,6 +68,7 @@ final class AppendBatch {
         rows.addRows(buffer);
         channels.add(session.getChannel());
         sequenceRecords.addAll(session.getTransaction().getSequenceRecords());
+        memberWaitNanos = Math.max(memberWaitNanos, session.getCatalogCalls().getWaitedNanos());
         byteCount += buffer.getByteCount();
         return byteCount;
     }
@@ -69,12 +79,15 @@ final class AppendBatch {
         session.markCommitUnreported();
         try {
             context.awaitResult(commitVersion.handle((_, _) -> true));
-        } catch (NyalaException cancellation) {
+        } catch (NyalaException reason) {
             if (state.compareAndExchange(State.PREPARING, State.CANCELLED) != State.SENDING) {
-                throw cancellation;
+                cancellation.complete(createCancellationError());
+                commitVersion.complete(OptionalLong.empty());
+                throw reason;
             }
         }
         OptionalLong version = Futures.awaitResult(commitVersion);
+        session.getCatalogCalls().recordWait(batchWaitNanos);
         version.ifPresent(session.getFence()::recordVersion);
         return version.isPresent();
     }
@@ -89,7 +102,8 @@ final class AppendBatch {
             Session session = client.getSession();
             session.setResourceGroup(resourceGroup);
             session.getSettings().setValue(Setting.LOCK_TIMEOUT, LOCK_TIMEOUT, false);
-            session.getCatalogCalls().recordWait(System.nanoTime() - creationNanos);
+            session.getCatalogCalls().recordWait(memberWaitNanos + System.nanoTime() - creationNanos);
+            cancellation.thenAccept(client::cancelSession);
             session.getTransaction()
                     .getPendingChanges()
                     .getInsertBuffers()
@@ -100,12 +114,15 @@ final class AppendBatch {
                 CommitResult result = session.commitAlone(context).orElseThrow();
                 return result.duplicateLabel() ? OptionalLong.empty() : OptionalLong.of(result.version());
             } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
-                NyalaException error = session.qualifyError(NyalaException.from(e));
+                NyalaException error = state.get() == State.SENDING
+                        ? CatalogCalls.qualifyLocalFailure(NyalaException.from(e))
+                        : NyalaException.from(e);
                 if (error.hasKind(ErrorKind.UNKNOWN_OUTCOME) || error.hasKind(ErrorKind.NOT_SERVING)) {
                     throw error;
                 }
                 return OptionalLong.empty();
             } finally {
+                batchWaitNanos = Math.max(0, session.getCatalogCalls().getWaitedNanos() - memberWaitNanos);
                 context.finishStatement(null);
             }
         }
@@ -113,7 +130,11 @@ final class AppendBatch {
 
     private void beginSending() {
         if (!state.compareAndSet(State.PREPARING, State.SENDING)) {
-            throw new NyalaException(SqlState.QUERY_CANCELED, "a statement of the batch was cancelled");
+            throw createCancellationError();
         }
+    }
+
+    private static NyalaException createCancellationError() {
+        return new NyalaException(SqlState.QUERY_CANCELED, "a statement of the batch was cancelled");
     }
 }

@@ -30,6 +30,9 @@ public final class AppendBatcher {
     private static final long MAX_APPEND_BYTES = 1 << 20;
     private static final long MAX_BATCH_BYTES = 16 << 20;
 
+    /** A statement that has waited longer for the catalog commits alone, since a batch has the least time of its members. */
+    private static final long MAX_MEMBER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** After this time a batch starts beside the running commits, so that a stalled one does not block it. */
     private static final Executor START_TIMER = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
@@ -43,9 +46,7 @@ public final class AppendBatcher {
             Role role,
             ResourceGroup resourceGroup) {
         static Target of(InsertBuffer buffer, Session session) {
-            // An upsert reads and changes rows as of the commit, so that must verify its role's privileges and
-            // policies.
-            int roleId = buffer.getConflictAction() == null ? Role.ADMINISTRATOR_ID : session.getRoleId();
+
             TableMetadata table = buffer.getTable();
             return new Target(
                     table.getHeader(),
@@ -53,7 +54,7 @@ public final class AppendBatcher {
                     table.getColumns(),
                     table.getExtensions(),
                     buffer.getAssignedColumnIds(),
-                    buffer.getCommittedSnapshot().findRole(roleId).orElseThrow(),
+                    buffer.getCommittedSnapshot().findRole(session.getRoleId()).orElseThrow(),
                     session.getResourceGroup());
         }
     }
@@ -94,7 +95,8 @@ public final class AppendBatcher {
                 || !transaction.getPendingChanges().getChanges().isEmpty()
                 || transaction.getPendingChanges().hasConditions()
                 || transaction.getOpenWrites().getCount() > 0
-                || transaction.getLabels().hasLabel()) {
+                || transaction.getLabels().hasLabel()
+                || session.getCatalogCalls().getWaitedNanos() > MAX_MEMBER_WAIT_NANOS) {
             return null;
         }
         InsertBuffer buffer = buffers.iterator().next();

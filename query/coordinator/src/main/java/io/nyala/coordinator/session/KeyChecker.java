@@ -122,7 +122,9 @@ public record KeyChecker(StatementContext context) {
         boolean isRepeated = !table.isTemporary() && context.getTransaction().isRepeated(committedSnapshot);
         boolean isUpsert = source == KeySource.UPSERTED;
         WriteHorizon checkedHorizon = null;
-        if (!isRepeated) {
+        if (isRepeated) {
+            pending.recordSkippedKeyCheck();
+        } else {
             KeyQueries queries =
                     new KeyQueries(context, context.getScopes().createScope(committedSnapshot), table, key);
             List<DataFile> newFiles = table.findFilesById(Plans.mapList(addedFiles, NewFile::fileId));
@@ -160,7 +162,10 @@ public record KeyChecker(StatementContext context) {
                 .distinct()
                 .allMatch(horizon -> horizon != null
                         && committedFiles.stream().allMatch(file -> horizon.includesFile(file.getContentId())));
-        if (isChecked || context.getTransaction().isRepeated(latest)) {
+        if (isChecked) {
+            return;
+        } else if (context.getTransaction().isRepeated(latest)) {
+            context.getTransaction().getPendingChanges().recordSkippedKeyCheck();
             return;
         }
         MetadataSnapshot result = context.getTransaction().getPendingChanges().previewCommit(latest, rebaser);

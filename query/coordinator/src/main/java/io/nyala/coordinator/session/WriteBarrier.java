@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the first write of a transaction read the outcome of every commit that ended with 40003 before. The fence omits such
+ * Makes the first write of a transaction read the outcome of every commit that ended with 40003, or whose client disconnected, before. The fence omits such
  * a commit until it is stable, and the write would then follow it in the log without having seen it.
  * A REPEATABLE READ transaction that begins with a read must not wait for the catalog. It asks in the background, and its first
  * write fails if the snapshot lacks such a commit. Confined to the session's thread.
@@ -78,7 +78,7 @@ final class WriteBarrier {
         isPassed = true;
     }
 
-    /** COPY reads nothing, and CALL must work while witnesses are lost. */
+    /** COPY reads nothing, CALL must work while witnesses are lost, and the statement that EXECUTE names passes the barrier itself. */
     private static boolean isPermanentWrite(Statement statement, Session session) {
         return switch (statement) {
             case Statement.Explain explain -> explain.isAnalyze() && isPermanentWrite(explain.statement(), session);
@@ -95,7 +95,16 @@ final class WriteBarrier {
             case Statement.CreateTableLike create -> isPermanentTarget(create.name(), session);
             case Statement.CreateTableFromFiles create -> isPermanentTarget(create.name(), session);
             case Statement.CreateView create -> isPermanentTarget(create.name(), session);
+            case Statement.OnCommit onCommit -> isPermanentWrite(onCommit.creation(), session);
+            case Statement.Maintenance maintenance ->
+                maintenance.isFull()
+                        && (maintenance.tables().isEmpty() || hasPermanentRelation(maintenance.tables(), session));
             case Statement.Comment _,
+                    Statement.Routine _,
+                    Statement.External _,
+                    Statement.CreatePolicy _,
+                    Statement.AlterPolicy _,
+                    Statement.DropPolicy _,
                     Statement.CreateSchema _,
                     Statement.UndropTable _,
                     Statement.CreateMaterializedView _,
@@ -108,7 +117,35 @@ final class WriteBarrier {
                     Statement.GrantRoles _,
                     Statement.GrantPrivileges _,
                     Statement.AlterDefaultPrivileges _ -> true;
-            default -> false;
+            case Statement.CopyFrom _,
+                    Statement.CallProcedure _,
+                    Statement.Execute _,
+                    Statement.Select _,
+                    Statement.CopyTo _,
+                    Statement.LockTables _,
+                    Statement.SetVariable _,
+                    Statement.ResetVariable _,
+                    Statement.ShowVariable _,
+                    Statement.ShowTables _,
+                    Statement.ShowSchemas _,
+                    Statement.ShowFunctions _,
+                    Statement.ShowPartitions _,
+                    Statement.ShowCreate _,
+                    Statement.Describe _,
+                    Statement.Begin _,
+                    Statement.Commit _,
+                    Statement.Rollback _,
+                    Statement.SetTransaction _,
+                    Statement.Savepoint _,
+                    Statement.ReleaseSavepoint _,
+                    Statement.RollbackToSavepoint _,
+                    Statement.DeclareCursor _,
+                    Statement.Fetch _,
+                    Statement.CloseCursor _,
+                    Statement.Prepare _,
+                    Statement.Deallocate _,
+                    Statement.Discard _,
+                    Statement.Unlisten _ -> false;
         };
     }
 

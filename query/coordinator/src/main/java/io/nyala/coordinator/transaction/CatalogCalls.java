@@ -85,7 +85,12 @@ public final class CatalogCalls {
     }
 
     public MetadataSnapshot awaitFencedSnapshot(long minVersion) {
-        return Futures.awaitResult(limitFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
+        long startNanos = clock.getNanos();
+        try {
+            return Futures.awaitResult(limitFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
+        } finally {
+            recordWait(clock.getNanos() - startNanos);
+        }
     }
 
     /** Turns a failure of this process after a commit was sent, which says nothing about that commit, into 40003. */
@@ -117,6 +122,10 @@ public final class CatalogCalls {
 
     public void beginStatement() {
         waitedNanos = 0;
+    }
+
+    public long getWaitedNanos() {
+        return waitedNanos;
     }
 
     public void recordWait(long nanos) {

@@ -69,6 +69,7 @@ public final class CommitClients {
                         .addAllExclusiveKeys(exclusiveKeys)
                         .build(),
                 channel.getConnectedNanos() + (hasLease ? ROW_WRITE_LEASE_NANOS : 0),
+                System.nanoTime(),
                 () -> CompletableFuture.runAsync(channel::verifyConnection, Thread::startVirtualThread),
                 cancellationCheck);
     }

@@ -11,6 +11,8 @@ import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.bounds.BulkCommits;
+import io.nyala.metadata.state.LoadLabels;
+import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.metadata.state.TemporaryRelations;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -95,6 +97,12 @@ public record Committer(
         if (request.isEmpty() && !transaction.getLabels().hasPermanentWrite()) {
             return Optional.empty();
         }
+        if (pending.hasSkippedKeyCheck() && !isRepetition(request)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the transaction's keys were not checked, because its load_label or producer_sequence had been used, but its commit has another")
+                    .withHint("Nothing was changed. Set them once, before the transaction's first write.");
+        }
         writes.checkLocksNotExpired();
         CommitClient client = clients.createClient(changes, metadata.getSnapshot());
         // From here on the catalog decides about the writes.
@@ -104,6 +112,17 @@ public record Committer(
             labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.version()));
         }
         return Optional.of(result);
+    }
+
+    /** Whether the catalog will skip or reject request, because it has one of its labels or producer sequences. */
+    private boolean isRepetition(List<Change> request) {
+        MetadataSnapshot snapshot = metadata.getSnapshot();
+        return request.stream()
+                .anyMatch(change -> (change instanceof Change.RecordLabel label
+                                && LoadLabels.canSkipCommit(label)
+                                && snapshot.hasLabel(label.tableId(), label.label()))
+                        || (change instanceof Change.RecordSequence record
+                                && ProducerSequences.isRepeated(snapshot, record)));
     }
 
     /** Lets the catalog number new columns that no other change can refer to, so that concurrent additions succeed. */

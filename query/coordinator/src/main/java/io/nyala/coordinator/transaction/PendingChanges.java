@@ -49,6 +49,9 @@ public final class PendingChanges {
 
     private @Nullable MetadataSnapshot changedSnapshot;
 
+    /** The number of changes when a key check was first skipped, or 0 if none was. */
+    private int uncheckedChangeCount;
+
     PendingChanges(MetadataService metadata, TemporarySchema temporarySchema, TransactionLabels labels) {
         this.metadata = metadata;
         this.temporarySchema = temporarySchema;
@@ -66,6 +69,15 @@ public final class PendingChanges {
 
     public List<KeyAddition> getKeyAdditions() {
         return keyAdditions;
+    }
+
+    /** Records that the keys of the changes so far may repeat, so that the catalog must skip the commit as a repetition. */
+    public void recordSkippedKeyCheck() {
+        uncheckedChangeCount = uncheckedChangeCount == 0 ? changes.size() : uncheckedChangeCount;
+    }
+
+    boolean hasSkippedKeyCheck() {
+        return uncheckedChangeCount > 0;
     }
 
     /** Returns latestSnapshot as the commit would leave it, or throws the commit's conflict. */
@@ -225,6 +237,7 @@ public final class PendingChanges {
 
     private void discardChanges(int changeCount, ReadSet.Mark readSetMark) {
         changes.subList(changeCount, changes.size()).clear();
+        uncheckedChangeCount = uncheckedChangeCount > changeCount ? 0 : uncheckedChangeCount;
         auditRecords.tailMap(changeCount).clear();
         keyAdditions.removeIf(addition -> addition.changeCount() > changeCount);
         changedSnapshot = null;

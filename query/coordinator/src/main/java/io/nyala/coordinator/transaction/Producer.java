@@ -48,6 +48,15 @@ public final class Producer {
         }
     }
 
+    Optional<Change.RecordSequence> getWrittenRecord() {
+        return writtenRecord;
+    }
+
+    /** @param record the result of getWrittenRecord before the writes that are being rolled back */
+    void restoreWrittenRecord(Optional<Change.RecordSequence> record) {
+        writtenRecord = record;
+    }
+
     /** Whether the commit of the current transaction will be skipped. */
     public boolean isRepeated(MetadataSnapshot snapshot) {
         return findRecord()

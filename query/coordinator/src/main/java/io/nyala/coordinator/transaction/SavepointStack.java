@@ -2,9 +2,11 @@ package io.nyala.coordinator.transaction;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
 import io.nyala.runtime.setting.SessionSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The savepoints of one transaction. Confined to the session's thread. */
 public final class SavepointStack {
@@ -15,6 +17,7 @@ public final class SavepointStack {
             int writeCount,
             long portalSequence,
             List<InsertBuffer> buffers,
+            Optional<Change.RecordSequence> producerRecord,
             SessionSettings.State settings) {}
 
     private final List<Savepoint> savepoints = new ArrayList<>();
@@ -30,7 +33,7 @@ public final class SavepointStack {
     /** Returns the latest savepoint, or else one for the start of the transaction, which had initialSettings. */
     Savepoint getLatest(SessionSettings.State initialSettings) {
         return savepoints.isEmpty()
-                ? new Savepoint("", PendingChanges.Mark.START, 0, 0, List.of(), initialSettings)
+                ? new Savepoint("", PendingChanges.Mark.START, 0, 0, List.of(), Optional.empty(), initialSettings)
                 : savepoints.getLast();
     }
 

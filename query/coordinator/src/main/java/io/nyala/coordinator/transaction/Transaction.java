@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.conflict.TemplateReads;
 import io.nyala.coordinator.label.TransactionLabels;
 import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.transaction.SavepointStack.Savepoint;
@@ -34,6 +35,7 @@ public final class Transaction {
     private final TransactionLabels labels = new TransactionLabels();
     private final PendingChanges pendingChanges;
     private final OpenWrites openWrites;
+    private final TemplateReads templateReads = new TemplateReads();
     private final SavepointStack savepoints = new SavepointStack();
     private final Deque<String> writeQueryIds = new ArrayDeque<>();
     private int statementCount;
@@ -73,6 +75,10 @@ public final class Transaction {
         return openWrites;
     }
 
+    public TemplateReads getTemplateReads() {
+        return templateReads;
+    }
+
     public Producer getProducer() {
         return producer;
     }
@@ -109,7 +115,8 @@ public final class Transaction {
 
     /** Applies the session's load label, if it has one, to the table whose rows the current statement adds or changes. */
     public void labelWrite(TableMetadata table) {
-        labels.recordRowWrite(table, pendingChanges.applyChanges(requireNonNull(statementSnapshot)));
+        templateReads.checkTarget(requireNonNull(statementSnapshot), table.getId());
+        labels.recordRowWrite(table, pendingChanges.applyChanges(statementSnapshot));
     }
 
     /** Returns the row count to report for a write: 0 if snapshot has a label of this transaction, which then commits nothing. */
@@ -137,6 +144,7 @@ public final class Transaction {
                 pendingChanges.getInsertBuffers().values().stream()
                         .map(InsertBuffer::copyBuffer)
                         .toList(),
+                producer.getWrittenRecord(),
                 settings.getState()));
     }
 
@@ -241,5 +249,6 @@ public final class Transaction {
     private void discardWorkAfter(Savepoint savepoint) {
         pendingChanges.discardAfter(savepoint.mark());
         openWrites.abortAfter(savepoint.writeCount());
+        producer.restoreWrittenRecord(savepoint.producerRecord());
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import static io.nyala.coordinator.session.FakeServices.createFake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,9 +10,7 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Portal;
-import io.nyala.coordinator.security.AuditLog;
 import io.nyala.coordinator.statement.Commands;
-import io.nyala.execution.memory.MemoryPool;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
@@ -24,13 +23,9 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.Snapshots;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
-import io.nyala.runtime.admission.WorkerMemory;
-import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.type.DataType;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +135,26 @@ class SessionVisibilityTest {
         runScript("DROP TABLE IF EXISTS t");
 
         assertThat(requestedVersions).containsExactly(0L, 7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP POLICY IF EXISTS p ON t",
+                "CREATE POLICY p ON t USING (true)",
+                "ALTER POLICY p ON t USING (true)",
+                "DROP FUNCTION IF EXISTS f",
+                "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1",
+                "REFRESH TABLE t",
+                "VACUUM FULL t"
+            })
+    void writePassesTheBarrierBeforeItsSnapshot(String sql) {
+        overdueVersion = 7;
+        fenceResult = CompletableFuture.failedFuture(new NyalaException(SqlState.CANNOT_CONNECT_NOW, "unreachable"));
+
+        assertThatThrownBy(() -> runScript(sql)).hasMessage("unreachable");
+
+        assertThat(requestedVersions).containsExactly(7L);
     }
 
     /** Under REPEATABLE READ the description takes the snapshot on which the write later runs. */
@@ -281,19 +296,7 @@ class SessionVisibilityTest {
             case "getClientAddress" -> "";
             default -> null;
         });
-        SessionServices services = new SessionServices(
-                metadata,
-                null,
-                null,
-                null,
-                null,
-                null,
-                new QueryHistory(transport, null),
-                new AppendBatcher(),
-                new AuditLog(),
-                WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
-                0,
-                null);
+        SessionServices services = FakeServices.createServices(metadata, null, transport);
         return new ProtocolSession(services, Commands::createCommand, ADMINISTRATOR, Map.of(), channel);
     }
 
@@ -306,9 +309,5 @@ class SessionVisibilityTest {
                 throw e.getCause();
             }
         });
-    }
-
-    private static <T> T createFake(Class<T> type, InvocationHandler handler) {
-        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
     }
 }

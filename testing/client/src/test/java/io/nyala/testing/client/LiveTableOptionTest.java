@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.testing.harness.CommandRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Values of --primary-key and retention that would overwrite or drop other rows than the user means. */
 class LiveTableOptionTest extends ClientTestBase {
@@ -32,6 +37,30 @@ class LiveTableOptionTest extends ClientTestBase {
         }
         for (String interval : List.of("84 mon", "84 months", "90 min", "P84M", "400d", "36:00:00")) {
             execute("ALTER TABLE t SET (retention = '" + interval + "')");
+        }
+    }
+
+    /** These are the statements of nyala load --upsert, and change happens during its upload. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t RENAME weight TO pounds; ALTER TABLE t ADD weight int | 40001
+            ALTER TABLE t DROP weight; ALTER TABLE t ADD weight int | 40001
+            ALTER TABLE t RENAME TO original; ALTER TABLE u RENAME TO t | 40001
+            DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY, weight int); INSERT INTO t VALUES (1, 1) | 40001
+            ALTER TABLE t ADD note text; INSERT INTO t VALUES (2, 2) |
+            """)
+    void stagedRowsDoNotFollowAName(String change, @Nullable String expectedSqlState) throws SQLException {
+        execute("CREATE TABLE t (id int PRIMARY KEY, weight int); CREATE TABLE u (id int PRIMARY KEY, weight int)");
+        String upsert = "INSERT INTO t (id, weight) TABLE staged ON CONFLICT (id) DO NOTHING";
+        try (Connection loader = openConnection(1, Map.of())) {
+            query(loader, "BEGIN; CREATE TEMP TABLE staged (LIKE t); INSERT INTO staged VALUES (1, 22)");
+            execute(change);
+            if (expectedSqlState == null) {
+                query(loader, upsert + "; COMMIT");
+                assertThat(query("SELECT weight FROM t ORDER BY id")).containsExactly("22", "2");
+            } else {
+                assertFails(loader, upsert, expectedSqlState);
+            }
         }
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions within which producer_id or producer_sequence changes, as in a pipeline of several writes. */
 class ProducerTest extends ClientTestBase {
@@ -40,6 +42,27 @@ class ProducerTest extends ClientTestBase {
         String write = "INSERT INTO t VALUES (4); SET producer_sequence = 4";
         execute(write, write);
         assertThat(query("TABLE t")).containsExactlyInAnyOrder("1", "2", "3", "4");
+    }
+
+    /** Sequence 1 is used, and 2 is not. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void rollbackToSavepointDiscardsTheSequenceOfItsWrites(int sequence) throws SQLException {
+        String setProducer = "SET producer_id = '" + schemaName + "';";
+        execute(
+                "RESET producer_id",
+                "BEGIN; INSERT INTO t VALUES (0); SAVEPOINT s;" + setProducer + formatWrite(sequence)
+                        + "ROLLBACK TO s; COMMIT",
+                setProducer + formatWrite(2));
+        assertThat(query("TABLE t")).containsExactlyInAnyOrder("0", "1", "2");
+    }
+
+    @Test
+    void rollbackToSavepointKeepsTheSequenceOfEarlierWrites() throws SQLException {
+        execute("BEGIN;" + formatWrite(2)
+                + "RESET producer_sequence; SAVEPOINT s; DELETE FROM t; ROLLBACK TO s; COMMIT");
+        execute(formatWrite(2));
+        assertThat(query("TABLE t")).containsExactlyInAnyOrder("1", "2");
     }
 
     private static String formatWrite(int sequence) {

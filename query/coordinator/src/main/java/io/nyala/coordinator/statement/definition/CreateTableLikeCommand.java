@@ -25,6 +25,9 @@ public record CreateTableLikeCommand(Statement.CreateTableLike create) implement
             Relation source = catalog.getRelation(create.source());
             catalog.checkColumnPrivilege(source, Privilege.SELECT, source.getColumns());
             context.recordRead(source, false);
+            context.getTransaction()
+                    .getTemplateReads()
+                    .recordTemplate(context.getScope().committedSnapshot(), source.getId());
             List<Column> columns = new ArrayList<>();
             for (Column column : source.getColumns()) {
                 columns.add(new Column(

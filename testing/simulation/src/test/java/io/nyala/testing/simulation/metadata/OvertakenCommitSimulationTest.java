@@ -15,6 +15,7 @@ import io.nyala.metadata.protocol.MetadataMessages;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +29,9 @@ class OvertakenCommitSimulationTest {
     private final MetadataCluster cluster = new MetadataCluster(1, 3, 3, FenceRule.ALL);
     private int nextSchemaId = MetadataSnapshot.FIRST_OBJECT_ID;
     private int probeCount;
+
+    /** If 0, each commit has a session of its own. */
+    private long fixedSessionId;
 
     @ParameterizedTest
     @CsvSource({"true, true, false", "true, false, false", "false, true, false", "true, false, true"})
@@ -68,6 +72,61 @@ class OvertakenCommitSimulationTest {
         assertThat(commit).isCompleted();
     }
 
+    /** The later write may change nothing, or take its snapshot before the commit arrives and commit after it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delayedCommitFollowsABarrierOnlyIfItsClientIsConnected(boolean isConnected) {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        cluster.network.setMessageDelays(
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofSeconds(3) : Duration.ZERO);
+        CompletableFuture<?> commit = submitCommit("worker-0", false, isConnected, cluster.simulator.getNanos());
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        cluster.network.setMessageDelays((_, _) -> Duration.ZERO);
+        CompletableFuture<?> barrier = cluster.getService("worker-1").waitForOverdueCommits(MetadataService.TIMEOUT);
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        assertThat(barrier).isCompleted();
+
+        cluster.simulator.runFor(MetadataService.TIMEOUT);
+
+        assertThat(commit.state()).isEqualTo(isConnected ? Future.State.SUCCESS : Future.State.FAILED);
+    }
+
+    @Test
+    void continuousBarriersCauseNoProbeOfACommitWithoutDelay() {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        long connectedNanos = cluster.simulator.getNanos();
+        CompletableFuture<?> commit = new CompletableFuture<>();
+        for (int step = 0; step < 200; step++) {
+            cluster.getService("worker-1").waitForOverdueCommits(MetadataService.TIMEOUT);
+            if (step == 50) {
+                commit = submitCommit("worker-0", true, true, connectedNanos);
+            }
+            cluster.simulator.runFor(Duration.ofMillis(5));
+        }
+
+        assertThat(commit).isCompleted();
+        assertThat(probeCount).isZero();
+    }
+
+    /** The session has pipelined an append and an exclusive commit, and has closed its connection. */
+    @Test
+    void ownAppendDoesNotHideTheLaterWriteOfAnotherSession() {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        long connectedNanos = cluster.simulator.getNanos();
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        submitCommit("worker-1", false, true, cluster.simulator.getNanos());
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        fixedSessionId = 1;
+        CompletableFuture<?> append = submitCommit("worker-0", false, false, connectedNanos);
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+
+        CompletableFuture<?> removal = submitCommit("worker-0", true, false, connectedNanos);
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(append).isCompleted();
+        assertThat(removal).isCompletedExceptionally();
+    }
+
     private CompletableFuture<?> overtakeCommit(
             boolean isExclusive, boolean isLaterExclusive, boolean isConnected, boolean restartsLeader) {
         cluster.simulator.runFor(Duration.ofSeconds(2));
@@ -91,10 +150,12 @@ class OvertakenCommitSimulationTest {
     private CompletableFuture<?> submitCommit(
             String workerName, boolean isExclusive, boolean isConnected, long connectedNanos) {
         int schemaId = nextSchemaId++;
-        ClientOrder.Builder order = ClientOrder.newBuilder().setSessionId(schemaId);
+        ClientOrder.Builder order =
+                ClientOrder.newBuilder().setSessionId(fixedSessionId == 0 ? schemaId : fixedSessionId);
         CommitClient client = new CommitClient(
                 (isExclusive ? order.addExclusiveKeys(KEY) : order.addSharedKeys(KEY)).build(),
                 connectedNanos,
+                cluster.simulator.getNanos(),
                 () -> probeClient(isConnected),
                 () -> {});
         Change change = new Change.CreateSchema(schemaId, "s" + schemaId, Role.ADMINISTRATOR_ID);

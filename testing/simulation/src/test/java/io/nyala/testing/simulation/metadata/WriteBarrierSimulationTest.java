@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
+import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.proto.ClientOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -72,6 +77,39 @@ class WriteBarrierSimulationTest {
             run.regroupNodes(List.of(run.cluster.catalog.findLeaderName().orElseThrow()));
             assertThat(readRowsAfter(run, run.cluster.getService("worker-0").waitForOverdueCommits(BARRIER_TIMEOUT)))
                     .containsExactly(0L);
+        });
+    }
+
+    /** The client may have given up long before the commit's deadline. A lease says that it has not. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "60, false"})
+    void barrierCoversAnUnstableCommitWhoseClientMayHaveDisconnected(int leaseSeconds, boolean isCovered) {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
+            run.waitFor(run.workload.commitRow(run.cluster.getService("worker-0"), run.beginWrite("worker-0"), true));
+            long earlierVersion =
+                    run.cluster.getService("worker-0").getSnapshot().getVersion();
+            run.pauseNodes(PAUSED_WITNESS_NAMES);
+            long nowNanos = run.simulator.getNanos();
+            CommitClient client = new CommitClient(
+                    ClientOrder.getDefaultInstance(),
+                    nowNanos + Duration.ofSeconds(leaseSeconds).toNanos(),
+                    nowNanos,
+                    CompletableFuture::new,
+                    () -> {});
+            Change change = new Change.CreateSchema(90_000, "abandoned", Role.ADMINISTRATOR_ID);
+            run.cluster
+                    .getService("worker-0")
+                    .submitCommit(List.of(change), List.of(), true, client, MetadataService.TIMEOUT);
+            run.simulator.runFor(Duration.ofMillis(500));
+
+            CompletableFuture<Long> overdueVersion =
+                    run.cluster.getService("worker-0").waitForOverdueCommits(BARRIER_TIMEOUT);
+            run.simulator.runFor(Duration.ofSeconds(4));
+            assertThat(overdueVersion.isDone()).isEqualTo(!isCovered);
+            run.resumeNodes(PAUSED_WITNESS_NAMES);
+
+            run.waitFor(overdueVersion);
+            assertThat(overdueVersion.join() > earlierVersion).isEqualTo(isCovered);
         });
     }
 

@@ -1,0 +1,24 @@
+# commit-716: a labelled retry under another search path erased a later row
+
+**Found by** a model tester of earlier leads. It reported four cases.
+
+**Symptom.** `DROP TABLE IF EXISTS scratch; TRUNCATE shared` was retried under its label with a longer `search_path`, in which `scratch` existed. It erased a row that had been acknowledged in between.
+
+**Cause.** One label may cover a script that runs on several schemas, so a transaction with other targets is no repetition. All of its statements ran.
+
+**Fix.** `RemovalMarkers` records, per label and script, each table that the script has created, truncated, or dropped partitions or a column from. An execution that is no repetition fails with 42710 if it would erase rows of such a table.
+A shared table that is still empty may be truncated again, so a job that runs on several schemas fails only where it would lose rows. Labels of earlier releases have no such markers.
+
+**The three other cases have no fix.** In each, a statement is skipped with a notice although its client meant it as a new one.
+
+| Case | The true repetition that sends the same bytes to the same state |
+|---|---|
+| `INSERT INTO archive SELECT * FROM queue; DELETE FROM queue` twice, with a new row in `queue` between them | The first execution's acknowledgement is lost, another client adds that row, and the job retries. Applying it would break "at most once", and refusing it would fail every retry beside a producer |
+| `TRUNCATE`, `INSERT` and `TRUNCATE`, as three transactions under one label | A job of `TRUNCATE` and `INSERT` is run again from its start. Its `TRUNCATE` must be skipped, and must succeed, so that the job can go on |
+| The same, where the first `TRUNCATE` is of release 0.4 and the table was created anew before the `INSERT` | Under 0.4, a job ran `INSERT` and then `TRUNCATE` under one label. It left the cluster's label and the table's, and no record of which table it had truncated. The retry of that `TRUNCATE` finds the same two labels |
+
+Only the client knows which it means, and a new label is how it says so.
+
+**Test.** `LabelRepetitionTest.retryUnderAnotherSearchPathErasesNoLaterRow`, with six scripts. Five failed before the fix; the one that drops a column had an error in its set-up then.
+
+**Cost.** One marker per label and table. A job that truncates a shared table with rows once per schema needs a label per schema.

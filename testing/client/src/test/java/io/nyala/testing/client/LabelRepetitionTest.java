@@ -1,0 +1,89 @@
+package io.nyala.testing.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Transactions that resemble a repetition under their load label, but that the catalog would apply. */
+class LabelRepetitionTest extends ClientTestBase {
+    @Test
+    void importThatFindsNothingDoesNotDisableTheKeyCheck() throws IOException, SQLException {
+        String importNew = "ALTER TABLE scans IMPORT NEW FILES FROM '" + schemaName + "';";
+        Path directory =
+                Files.createDirectories(cluster.getImportDirectory("worker-1").resolve(schemaName));
+        try (OutputStream output = Files.newOutputStream(directory.resolve("rows.parquet"))) {
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (SELECT 5 AS n) TO STDOUT (FORMAT parquet)", output);
+        }
+        execute("CREATE TABLE scans (n int); CREATE TABLE keyed (n int PRIMARY KEY); INSERT INTO keyed VALUES (1)");
+        execute("SET load_label = 'monday'", importNew);
+
+        assertFails(importNew + "INSERT INTO keyed VALUES (1)", "23505");
+        assertFails(importNew + "INSERT INTO keyed SELECT 2 FROM generate_series(1, 2)", "23505");
+        assertFails(
+                importNew + "CREATE TABLE created (n int PRIMARY KEY); INSERT INTO created VALUES (1), (1)", "23505");
+
+        execute("BEGIN", importNew);
+        try (Statement statement = connection.createStatement()) {
+            assertThat(statement.executeUpdate("INSERT INTO keyed VALUES (2)")).isOne();
+        }
+        execute("COMMIT");
+        assertThat(query("TABLE keyed")).containsExactlyInAnyOrder("1", "2");
+    }
+
+    /** The query writes the buffered rows while the settings have a used sequence, which the commit does not have. */
+    @Test
+    void transactionThatSkippedAKeyCheckIsNotApplied() throws SQLException {
+        String setProducer = "SET producer_id = '" + schemaName + "'; SET producer_sequence = 1;";
+        execute("CREATE TABLE t (n int)", setProducer + "INSERT INTO t VALUES (1)", "RESET producer_id");
+
+        try (Connection writer = openConnection(0, Map.of("preferQueryMode", "simple"))) {
+            assertFails(
+                    writer,
+                    "CREATE TABLE keyed (n int PRIMARY KEY); INSERT INTO keyed VALUES (1), (1);" + setProducer
+                            + "TABLE keyed; SET producer_sequence = 2",
+                    "55000");
+        }
+        assertFails("TABLE keyed", "42P01");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DROP TABLE IF EXISTS scratch; TRUNCATE shared",
+                "DROP TABLE IF EXISTS scratch; ALTER TABLE shared DROP PARTITION (part = 1)",
+                "DROP TABLE IF EXISTS scratch; DROP TABLE shared; CREATE TABLE @.shared (n int, part int)",
+                "DROP TABLE IF EXISTS scratch; ALTER TABLE shared DROP n; ALTER TABLE shared ADD n int",
+                "TRUNCATE own, shared",
+                "INSERT INTO own VALUES (1); TRUNCATE shared"
+            })
+    void retryUnderAnotherSearchPathErasesNoLaterRow(String script) throws SQLException {
+        String sql = script.replace("@", schemaName);
+        execute("""
+                CREATE TABLE shared (n int, note text, part int) PARTITIONED BY (part); CREATE TABLE own (n int);
+                CREATE SCHEMA @_work; CREATE TABLE @_work.scratch (n int); CREATE TABLE @_work.own (n int)""".replace("@", schemaName));
+        try (Connection labelled = openConnection(1, Map.of("preferQueryMode", "simple"))) {
+            query(labelled, "SET load_label = '" + schemaName + "'");
+            query(labelled, sql);
+            execute("INSERT INTO shared (n, part) VALUES (7, 1)");
+            query(labelled, "SET search_path = @_work, @".replace("@", schemaName));
+
+            assertFails(labelled, sql, "42710");
+        }
+        assertThat(query("SELECT n FROM shared")).containsExactly("7");
+        execute("DROP SCHEMA " + schemaName + "_work CASCADE");
+    }
+}
