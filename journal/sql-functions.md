@@ -13,7 +13,7 @@ The analyzer replaces a call by its body, so plans, workers and caches know no f
 | Volatile arguments | Evaluated once, by `shareOperand` | A body may repeat its parameter |
 | Calls in a rollup | Refused | Replacing the function would change what the rollup means |
 
-`DROP FUNCTION` looks for callers in its own snapshot only. A view that is created concurrently then fails with 42883.
+The literals of a body are the subject of [answer-702](bugs/answer-702-function-literals-bound-by-caller.md), and concurrent callers that of [answer-713](bugs/answer-713-drop-races-with-dependent.md).
 
 ## Pivots
 

@@ -18,7 +18,6 @@ import io.nyala.analyzer.scope.StatementState;
 import io.nyala.analyzer.scope.TypeResolver;
 import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.function.EvaluationContext;
-import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.ScanTableIds;
@@ -89,11 +88,13 @@ public final class Analyzer {
                 types);
     }
 
-    /** Checks the body of function, and returns it with the functions that the body calls. */
+    /** Checks the body of function, and returns it with the functions that the body calls and the values of its literals. */
     public SqlFunction analyzeFunction(SqlFunction function) {
         Scope scope = createScope(false, LiteralBinder.NONE).withClause(Clause.FUNCTION_BODY);
-        SqlFunctionBinder.checkBody(scope, function);
-        return function.withCalledIds(scope.state().getFunctionExpansions().getCalledIdsByName());
+        Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
+        SqlFunctionBinder.bindDefinition(scope, function, literalValues);
+        return function.withBody(
+                function.bodyText(), scope.state().getFunctionExpansions().getCalledIdsByName(), literalValues);
     }
 
     /** Returns the types that the query of view has on this snapshot, whatever the view stores. Checks no privilege. */
@@ -159,9 +160,9 @@ public final class Analyzer {
 
     /** Evaluates an expression without columns or subqueries, with an assignment cast to type. */
     public Literal evaluateConstant(SqlExpression expression, DataType type) {
-        Expression value =
-                ExpressionBinder.bindAsType(createScope(false, LiteralBinder.NONE), expression, type, "the statement");
-        return new Literal(ConstantFolder.evaluateConstant(value, context.evaluationContext()), type);
+        Scope scope = createScope(false, LiteralBinder.NONE);
+        Expression value = ExpressionBinder.bindAsType(scope, expression, type, "the statement");
+        return new Literal(scope.evaluateOnce(value, expression.position()), type);
     }
 
     /** Returns the parameter types after an analysis. A type that nothing determined is text. */

@@ -5,37 +5,78 @@ import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.expression.SqlFunctionBinder;
 import io.nyala.analyzer.query.QueryAnalyzer;
 import io.nyala.analyzer.scope.Clause;
-import io.nyala.analyzer.scope.FunctionUse;
+import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.StatementState;
 import io.nyala.common.NyalaException;
+import io.nyala.function.expression.Expression;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.parser.PortableText;
 import io.nyala.parser.SourceToken;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Formats the body of a SQL function so that it calls the same functions under the current search path. */
+/**
+ * Formats the body of a SQL function so that it calls the same functions under the current search path, and has the same
+ * literals in any time zone. It analyzes the edited text to check that.
+ */
 public final class FunctionPrinter {
-    private FunctionPrinter() {}
+    private final AnalysisContext context;
+    private final SqlFunction function;
+    private final SourceMap sourceMap = new SourceMap();
+
+    private FunctionPrinter(AnalysisContext context, SqlFunction function) {
+        this.context = context;
+        this.function = function;
+    }
 
     /** Checks no privilege, because definitions are public. */
-    public static String formatBody(AnalysisContext context, SqlFunction function) {
-        Scope scope = Scope.createRoot(
-                        StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery), List.of())
-                .withClause(Clause.FUNCTION_BODY);
-        List<FunctionUse> uses = scope.state().getFunctionExpansions().recordUsesOfOuterBody();
+    public static PrintedText formatBody(AnalysisContext context, SqlFunction function) {
+        return new FunctionPrinter(context, function).formatBody();
+    }
+
+    private PrintedText formatBody() {
         try {
-            scope.state()
-                    .getFunctionExpansions()
-                    .expandFunction(function, () -> SqlFunctionBinder.checkBody(scope, function));
-        } catch (NyalaException _) {
+            Scope scope = createScope(sourceMap);
+            Expression expected = SqlFunctionBinder.expandFunction(
+                    scope, function, SqlFunctionBinder.allocateArguments(scope, function));
+            for (boolean keepsLocalTimes : List.of(false, true)) {
+                String candidate = editText(keepsLocalTimes);
+                SqlFunction restored = function.withBody(candidate, Map.of(), Map.of());
+                if (SqlFunctionBinder.bindDefinition(createScope(null), restored, new HashMap<>())
+                        .equals(expected)) {
+                    return new PrintedText(candidate, null);
+                }
+            }
+            return new PrintedText(function.bodyText(), "a literal has several types");
+        } catch (NyalaException e) {
             // A function whose callee was dropped with its schema must not fail a listing of all functions.
+            return new PrintedText(function.bodyText(), e.getMessage());
         }
+    }
+
+    private Scope createScope(@Nullable SourceMap map) {
+        return Scope.createRoot(StatementState.createForPrinting(context, map, QueryAnalyzer::analyzeQuery), List.of())
+                .withClause(Clause.FUNCTION_BODY);
+    }
+
+    private String editText(boolean keepsLocalTimes) {
         List<SourceToken> tokens = SourceToken.listTokens(function.bodyText());
         NavigableMap<Integer, String> replacements = new TreeMap<>();
-        uses.forEach(use -> replacements.putAll(use.listReplacements(function.bodyText(), tokens)));
+        sourceMap.functions.forEach(use -> replacements.putAll(use.listReplacements(function.bodyText(), tokens)));
+        if (function.bodyForm() == SqlFunction.BodyForm.RETURN) {
+            LiteralBinder binder = LiteralBinder.createForFunction(function, null, context.evaluationContext());
+            List<Integer> positions = tokens.stream().map(SourceToken::position).toList();
+            sourceMap.literalCasts.forEach((position, casts) -> replacements.put(
+                    positions.indexOf(position),
+                    SqlQuoting.quoteLiteral(
+                            new ViewLiteral(casts, binder, context.evaluationContext()).formatValue(keepsLocalTimes))));
+        }
         StringBuilder text = new StringBuilder(function.bodyText());
         replacements
                 .reversed()

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A string literal of a view whose value depends on the session that defined the view.
+ * A string literal of a view or function whose value depends on the session that defined it.
  *
  * @param casts its uses that binder binds. As the operand of BETWEEN or IN it can have several types
  */

@@ -72,6 +72,7 @@ final class FunctionParser {
                 parameters,
                 returnType,
                 isStrict,
+                quotedBody != null,
                 quotedBody == null ? readExpression(tokens) : extractExpression(quotedBody));
     }
 

@@ -55,8 +55,11 @@ public record RowPolicy(
 
     /** Returns the relations and columns that the conditions use, including the policy's own table. */
     public Stream<Dependency> streamDependencies() {
-        return Stream.concat(Stream.ofNullable(usingCondition), Stream.ofNullable(checkCondition))
-                .flatMap(condition -> condition.dependencies().stream());
+        return streamConditions().flatMap(condition -> condition.dependencies().stream());
+    }
+
+    public Stream<ViewDefinition> streamConditions() {
+        return Stream.concat(Stream.ofNullable(usingCondition), Stream.ofNullable(checkCondition));
     }
 
     /** Whether snapshot lacks a relation or column that a condition uses. */
@@ -67,6 +70,10 @@ public record RowPolicy(
                                 .allMatch(columnId ->
                                         relation.findColumn(columnId).isPresent()))
                         .isEmpty());
+    }
+
+    public RowPolicy withRoleIds(List<Integer> newRoleIds) {
+        return new RowPolicy(id, tableId, name, command, isPermissive, newRoleIds, usingCondition, checkCondition);
     }
 
     public CatalogObject toObject() {
@@ -89,7 +96,7 @@ public record RowPolicy(
                 .toList();
     }
 
-    private static RowPolicy decodePolicy(CatalogObject object) {
+    public static RowPolicy decodePolicy(CatalogObject object) {
         BinaryReader reader = new BinaryReader(object.definition());
         int version = reader.readInt();
         if (version != FORMAT_VERSION) {

@@ -188,6 +188,12 @@ public final class ColumnEditor {
     }
 
     private void setColumns(List<Column> columns) {
+        recordPreviousDefinition();
+        state.definitions.putRelation(table.withDefinition(definition.withColumns(columns)));
+    }
+
+    /** Keeps the definition for the reads of earlier versions. */
+    void recordPreviousDefinition() {
         if (!state.hasFeature(Feature.COMPACT_UNDO_DEFINITIONS)) {
             state.undoLog = LegacyUndo.addWholeDefinition(state.undoLog, state.version, table);
         } else if (!state.undoLog.hasEntry(state.version, UndoLog.Kind.COLUMNS_CHANGED, table.getId())) {
@@ -195,7 +201,6 @@ public final class ColumnEditor {
             state.undoLog = state.undoLog.addDefinition(
                     state.version, table.getId(), definition.withoutComments().encode());
         }
-        state.definitions.putRelation(table.withDefinition(definition.withColumns(columns)));
     }
 
     private String describeColumn(Column column) {

@@ -4,7 +4,10 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.conflict.Conflicts;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.metadata.table.TableDefinition;
@@ -42,15 +45,23 @@ public record ExtensionEditor(MutableState state) {
             TableState table = state.definitions.requireTable(change.objectId());
             TableDefinition definition = table.readDefinition();
             Extensions extensions = applyChange(change, definition.extensions(), "table " + table.getName());
+            if (change.tag() == Extension.TABLE_MATERIALIZED_STATE.getTag()
+                    && !extensions.equals(definition.extensions())
+                    && state.hasFeature(Feature.MATERIALIZED_STATE_HISTORY)) {
+                new ColumnEditor(state, table.getId()).recordPreviousDefinition();
+            }
             state.definitions.putRelation(table.withDefinition(definition.withExtensions(extensions)));
         }
     }
 
     private static Extensions applyChange(Change.SetExtension change, Extensions extensions, String objectDescription) {
         if (change.baseValue() != null && !change.baseValue().equals(extensions.getValue(change.tag()))) {
-            throw new NyalaException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change of " + objectDescription);
+            // One extension holds the grants on all columns, so a statement that lost to another column's runs again.
+            throw change.tag() == Extension.RELATION_COLUMN_GRANTS.getTag()
+                    ? Conflicts.createDefinitionConflict("the column privileges of " + objectDescription)
+                    : new NyalaException(
+                            SqlState.SERIALIZATION_FAILURE,
+                            "could not serialize access due to a concurrent change of " + objectDescription);
         }
         return extensions.withValue(change.tag(), change.value());
     }

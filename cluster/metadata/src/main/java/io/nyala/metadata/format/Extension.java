@@ -41,6 +41,8 @@ public enum Extension implements Tagged {
 
     /** See MaterializedViews. */
     TABLE_MATERIALIZED_STATE(60),
+    /** The number of refreshes of a materialized view. */
+    TABLE_REFRESH_COUNT(61),
     /** See PrimaryKey. */
     TABLE_PRIMARY_KEY(70),
     /** See Retention. */

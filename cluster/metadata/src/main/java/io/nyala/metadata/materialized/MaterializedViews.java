@@ -3,6 +3,7 @@ package io.nyala.metadata.materialized;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
@@ -45,6 +46,17 @@ public final class MaterializedViews {
     /** Returns a value of Extension.TABLE_MATERIALIZED_STATE. */
     public static ByteString encodeState(boolean isPopulated) {
         return isPopulated ? POPULATED : UNPOPULATED;
+    }
+
+    /** Returns the change that counts a refresh. It fails after a concurrent one, which may have changed no file. */
+    public static Change createRefreshRecord(Relation view) {
+        ByteString value = view.getExtensions().getValue(Extension.TABLE_REFRESH_COUNT);
+        long count = value.isEmpty() ? 0 : new BinaryReader(value).readLong();
+        return new Change.SetExtension(
+                view.getId(),
+                Extension.TABLE_REFRESH_COUNT.getTag(),
+                new BinaryWriter().writeFields(count + 1).toBytes(),
+                value);
     }
 
     public static CatalogObject createQueryObject(int objectId, int tableId, ViewDefinition query) {

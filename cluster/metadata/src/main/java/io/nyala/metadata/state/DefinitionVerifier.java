@@ -8,6 +8,7 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.conflict.Conflicts;
+import io.nyala.metadata.dependency.Dependents;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Tags;
 import io.nyala.metadata.object.CatalogObject;
@@ -80,6 +81,16 @@ final class DefinitionVerifier {
                 Optional.of(hashFields(snapshot.getObjects().listChildren(objectId).stream()
                         .filter(object -> object.kind() == getKind(key))
                         .toList()));
+            case CALLERS ->
+                Optional.of(hashFields(Dependents.listCallers(snapshot, objectId).stream()
+                        .filter(caller -> !caller.isTemporary())
+                        .map(Dependents.Dependent::id)
+                        .toList()));
+            case READING_POLICIES -> Optional.of(hashFields(Dependents.listReadingPolicyIds(snapshot, objectId)));
+            case TABLE_OBJECT_NAME ->
+                Optional.of(hashFields(Dependents.streamTableObjects(snapshot, getKind(key), objectId, key.name())
+                        .map(CatalogObject::id)
+                        .toList()));
             case ROLE_ATTRIBUTES ->
                 snapshot.findRole(objectId)
                         .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_ATTRIBUTES)));
@@ -143,7 +154,9 @@ final class DefinitionVerifier {
             case COLUMN_NAME -> "column \"" + key.name() + "\" of " + object;
             case ROLE_NAME -> "the name of role \"" + key.name() + "\"";
             case COLUMN -> "a column of " + object;
-            case OBJECT_NAME -> "the name of " + getKind(key).getSqlName() + " \"" + key.name() + "\"";
+            case CALLERS, READING_POLICIES -> "the objects that depend on " + object;
+            case OBJECT_NAME, TABLE_OBJECT_NAME ->
+                "the name of " + getKind(key).getSqlName() + " \"" + key.name() + "\"";
             case CHILD_OBJECTS -> "the " + getKind(key).getSqlName() + " definitions of " + object;
             case RELATION_DEFINITION, OBJECT -> "the definition of " + object;
             case COMMENTS -> "the comments on " + object;

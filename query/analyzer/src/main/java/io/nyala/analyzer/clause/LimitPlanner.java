@@ -58,7 +58,7 @@ public final class LimitPlanner {
         return keys.isEmpty() ? input : new Sort(input, keys);
     }
 
-    /** Returns a literal unless the count uses a subquery or a column of an enclosing query. */
+    /** Returns a literal unless the count uses a subquery or a column of an enclosing query, or the plan will not run. */
     private static Expression bindCount(Scope scope, @Nullable SqlExpression syntax, String clauseName) {
         if (syntax == null) {
             return NO_COUNT;
@@ -66,7 +66,7 @@ public final class LimitPlanner {
         Expression count = ExpressionBinder.bindAsType(scope, syntax, DataType.BIGINT, clauseName);
         Expression checkedCount =
                 new Call("$check_" + clauseName.toLowerCase(Locale.ROOT), List.of(count), DataType.BIGINT);
-        if (Expressions.getColumns(count).isEmpty()) {
+        if (Expressions.getColumns(count).isEmpty() && scope.isEvaluated(count)) {
             return new Literal(scope.evaluateConstant(checkedCount, syntax.position(), clauseName), DataType.BIGINT);
         }
         return checkedCount;

@@ -24,8 +24,9 @@ public record AnalysisContext(
         ColumnAllocator columnAllocator,
         @Nullable EvaluationContext preparationContext,
         RevocationCheck revocationCheck,
-        VersionLookup versionLookup) {
-    /** For a statement that is not prepared, on the latest snapshot. */
+        VersionLookup versionLookup,
+        VolatileValues volatileValues) {
+    /** For a statement that is neither prepared nor allowed to change a session, on the latest snapshot. */
     public AnalysisContext(
             MetadataSnapshot snapshot,
             List<String> searchPath,
@@ -44,6 +45,7 @@ public record AnalysisContext(
                 columnAllocator,
                 null,
                 RevocationCheck.NONE,
-                timeMicros -> snapshot.getHistory().findVersion(timeMicros, Long.MAX_VALUE));
+                timeMicros -> snapshot.getHistory().findVersion(timeMicros, Long.MAX_VALUE),
+                new VolatileValues(false));
     }
 }

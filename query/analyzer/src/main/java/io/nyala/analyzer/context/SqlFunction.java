@@ -1,11 +1,13 @@
 package io.nyala.analyzer.context;
 
 import com.google.protobuf.ByteString;
+import io.nyala.analyzer.context.ViewBindings.TypedText;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.vector.type.DataType;
@@ -18,7 +20,8 @@ import java.util.stream.Collectors;
  *
  * @param parameterNames the empty string for a parameter without a name
  * @param bodyText an expression without subqueries, aggregates, window functions and set-returning functions
- * @param calledIdsByName as ViewBindings.functionIdsByName
+ * @param calledIdsByName as ViewBindings.functionIdsByName. FunctionCalls reads them too
+ * @param literalValues as ViewBindings.literalValues. Empty unless bodyForm is RETURN
  */
 public record SqlFunction(
         String name,
@@ -27,16 +30,29 @@ public record SqlFunction(
         DataType returnType,
         boolean isStrict,
         String bodyText,
-        Map<String, List<Integer>> calledIdsByName) {
-    private static final int FORMAT_VERSION = 1;
+        Map<String, List<Integer>> calledIdsByName,
+        BodyForm bodyForm,
+        Map<TypedText, Object> literalValues) {
+    private static final int FIRST_FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** Decides, as in PostgreSQL, when a literal such as 'today' is read. */
+    public enum BodyForm {
+        /** RETURN expression: when the function is created. */
+        RETURN,
+        /** AS 'SELECT expression': by each statement that calls the function. */
+        QUOTED,
+        /** Format version 1 has no form. Like QUOTED, but a view or policy may have recorded the literals as its own. */
+        UNRECORDED
+    }
 
     public static SqlFunction decodeFunction(CatalogObject object) {
         BinaryReader reader = new BinaryReader(object.definition());
         int version = reader.readInt();
-        if (version != FORMAT_VERSION) {
+        if (version < FIRST_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,
-                    "%s has format version %d, and this release reads version %d"
+                    "%s has format version %d, and this release reads versions up to %d"
                             .formatted(object.formatName(), version, FORMAT_VERSION));
         }
         return new SqlFunction(
@@ -46,7 +62,11 @@ public record SqlFunction(
                 reader.readType(),
                 reader.readBoolean(),
                 reader.readString(),
-                reader.readMap(reader::readString, reader::readInts));
+                reader.readMap(reader::readString, reader::readInts),
+                version == FIRST_FORMAT_VERSION
+                        ? BodyForm.UNRECORDED
+                        : reader.readBoolean() ? BodyForm.QUOTED : BodyForm.RETURN,
+                version == FIRST_FORMAT_VERSION ? Map.of() : ViewBindings.readLiteralValues(reader));
     }
 
     /** Returns the functions of schemaId that have name. */
@@ -66,21 +86,30 @@ public record SqlFunction(
                 .collect(Collectors.joining(", ", name + "(", ")"));
     }
 
-    public SqlFunction withCalledIds(Map<String, List<Integer>> idsByName) {
-        return new SqlFunction(name, parameterNames, parameterTypes, returnType, isStrict, bodyText, idsByName);
+    public SqlFunction withBody(String text, Map<String, List<Integer>> idsByName, Map<TypedText, Object> values) {
+        return new SqlFunction(
+                name, parameterNames, parameterTypes, returnType, isStrict, text, idsByName, bodyForm, values);
     }
 
-    public ByteString encodeFunction() {
-        return new BinaryWriter()
+    /** Uses format version 1 until every node of snapshot reads version 2, and throws if that would lose a value. */
+    public ByteString encodeFunction(MetadataSnapshot snapshot) {
+        if (!literalValues.isEmpty()) {
+            snapshot.checkFeature(Feature.BOUND_FUNCTION_BODIES, "a literal of a time or an object name after RETURN");
+        }
+        boolean hasForm = snapshot.hasFeature(Feature.BOUND_FUNCTION_BODIES);
+        BinaryWriter writer = new BinaryWriter()
                 .writeFields(
-                        FORMAT_VERSION,
+                        hasForm ? FORMAT_VERSION : FIRST_FORMAT_VERSION,
                         name,
                         parameterNames,
                         parameterTypes,
                         returnType,
                         isStrict,
                         bodyText,
-                        calledIdsByName)
-                .toBytes();
+                        calledIdsByName);
+        if (hasForm) {
+            ViewBindings.writeLiteralValues(writer.writeFields(bodyForm != BodyForm.RETURN), literalValues);
+        }
+        return writer.toBytes();
     }
 }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param dialect stored after them, since release 6b86ebf ends before it
  * @param bindsRowFields whether relations also has the fields that the text selects from the whole rows of other views.
  *     Earlier releases recorded none
- * @param functionIdsByName the SQL functions that the text calls, by their names as written
+ * @param functionIdsByName the SQL functions that the text calls, by their names as written. FunctionCalls reads them too
  */
 public record ViewBindings(
         List<BoundRelation> relations,
@@ -90,12 +90,6 @@ public record ViewBindings(
                 "view \"" + view.getName() + "\"", view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
     }
 
-    /** Returns the functionIdsByName of a view, or of the condition of a policy. */
-    public static Map<String, List<Integer>> readFunctionIds(ViewDefinition definition) {
-        ByteString bytes = definition.extensions().getValue(Extension.VIEW_RESOLVED_QUERY);
-        return bytes.isEmpty() ? Map.of() : decodeBindings("a view", bytes).functionIdsByName;
-    }
-
     private static ViewBindings decodeBindings(String description, ByteString bytes) {
         BinaryReader reader = new BinaryReader(bytes);
         int version = reader.readInt();
@@ -111,12 +105,21 @@ public record ViewBindings(
                         reader.readString(),
                         reader.readString(),
                         reader.readMap(reader::readInt, reader::readString))),
-                reader.readMap(
-                        () -> new TypedText(reader.readString(), reader.readInt()),
-                        () -> requireNonNull(reader.readValue())),
+                readLiteralValues(reader),
                 reader.isAtEnd() ? ViewDialect.FIRST_BOUND : new ViewDialect(reader.readInt()),
                 !reader.isAtEnd() && reader.readBoolean(),
                 reader.isAtEnd() ? Map.of() : reader.readMap(reader::readString, reader::readInts));
+    }
+
+    static Map<TypedText, Object> readLiteralValues(BinaryReader reader) {
+        return reader.readMap(
+                () -> new TypedText(reader.readString(), reader.readInt()), () -> requireNonNull(reader.readValue()));
+    }
+
+    static void writeLiteralValues(BinaryWriter writer, Map<TypedText, Object> values) {
+        writer.writeFields(values.size());
+        values.forEach((literal, value) ->
+                writer.writeFields(literal.text, literal.typeOid).writeValue(value));
     }
 
     public ByteString toBytes() {
@@ -124,9 +127,7 @@ public record ViewBindings(
         for (BoundRelation relation : relations) {
             writer.writeFields(relation.relationId, relation.schemaName, relation.name, relation.columnNamesById);
         }
-        writer.writeFields(literalValues.size());
-        literalValues.forEach((literal, value) ->
-                writer.writeFields(literal.text, literal.typeOid).writeValue(value));
+        writeLiteralValues(writer, literalValues);
         writer.writeFields(dialect.version(), bindsRowFields);
         return (functionIdsByName.isEmpty() ? writer : writer.writeFields(functionIdsByName)).toBytes();
     }

@@ -15,7 +15,7 @@ import io.nyala.vector.type.DataType;
 public final class AsOfBinder {
     private AsOfBinder() {}
 
-    /** Returns the metadata version to read, which for a parameter without a value is the current one. */
+    /** Returns the metadata version to read, which is the current one if the argument has no value yet. */
     public static long bindVersion(Scope outerScope, TableReference.AsOf asOf) {
         Scope scope = outerScope.createChild(Namespace.EMPTY, Clause.CONSTANT);
         AnalysisContext context = scope.state().getContext();
@@ -28,7 +28,7 @@ public final class AsOfBinder {
                         SqlState.INVALID_PARAMETER_VALUE, position, "the time of AS OF is in the future");
             }
             return asOf.isTime() ? context.versionLookup().findVersion(number) : number;
-        } else if (scope.state().getParameters().hasValues()) {
+        } else if (scope.hasValue(value)) {
             throw Errors.createError(
                     SqlState.INVALID_PARAMETER_VALUE, position, "the argument of AS OF must not be null");
         }

@@ -77,11 +77,13 @@ public final class ExpressionBinder {
         try {
             Expression value =
                     keepComputed(syntax, scope.state().getParameters().inferTypes(bindNode(scope, syntax)));
-            if (syntax instanceof Between) {
-                // BETWEEN is defined as two written comparisons.
-                value.getChildren().forEach(scope.calls().getWrittenExpressions()::addExpression);
+            if (scope.state().getFunctionExpansions().getDepth() == 0) {
+                if (syntax instanceof Between) {
+                    // BETWEEN is defined as two written comparisons.
+                    value.getChildren().forEach(scope.calls().getWrittenExpressions()::addExpression);
+                }
+                scope.calls().getWrittenExpressions().addExpression(value);
             }
-            scope.calls().getWrittenExpressions().addExpression(value);
             SourceMap sourceMap = scope.findSourceMap();
             if (sourceMap != null) {
                 sourceMap.recordExpression(syntax, value);
@@ -298,13 +300,17 @@ public final class ExpressionBinder {
                     "a repeated operand exceeds the limit of " + AnalyzerLimits.MAX_REPEATED_OPERAND_SIZE
                             + " expression nodes");
         }
-        if (operand instanceof Column || scope.clause() == Clause.CONSTANT || !FunctionRegistry.isVolatile(operand)) {
+        if (operand instanceof Column
+                || scope.clause() == Clause.CONSTANT
+                || scope.clause() == Clause.FUNCTION_BODY
+                || !FunctionRegistry.isVolatile(operand)) {
             return operand;
         }
         Column output = scope.allocateColumn("value", operand.type());
         Placeholders placeholders = scope.state().getPlaceholders();
         placeholders.addPending(
-                new DeferredExpression.SharedValue(operand, List.of(output)),
+                new DeferredExpression.SharedValue(
+                        scope.state().getFunctionExpansions().bindLiterals(operand), List.of(output)),
                 scope.calls(),
                 List.of(placeholders.getCanonicalForm(operand)));
         return output;

@@ -2,10 +2,13 @@ package io.nyala.analyzer.expression;
 
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.SqlFunction;
+import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.scope.FunctionExpansions;
 import io.nyala.analyzer.scope.FunctionUse;
+import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
+import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.TypeResolver;
@@ -14,6 +17,7 @@ import io.nyala.common.SqlState;
 import io.nyala.function.CoercionContext;
 import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
@@ -54,12 +58,12 @@ public final class SqlFunctionBinder {
         }
         ExpressionBinder.rejectSetFunctions(scope, arguments, "the arguments of a SQL function");
         SourceMap sourceMap = scope.findSourceMap();
-        List<FunctionUse> uses = sourceMap == null ? expansions.findRecordedUses() : sourceMap.functions;
-        if (uses != null) {
-            uses.add(describeUse(scope, call, arguments, object));
+        if (sourceMap != null) {
+            sourceMap.functions.add(describeUse(scope, call, arguments, object));
         }
-        // ViewPrinter compares this plan with that of the printed text.
-        boolean hasPrintedCasts = uses != null && !uses.getLast().castTypes().isEmpty();
+        // The printer compares this plan with that of the printed text.
+        boolean hasPrintedCasts =
+                sourceMap != null && !sourceMap.functions.getLast().castTypes().isEmpty();
         SqlFunction function = SqlFunction.decodeFunction(object);
         List<Expression> values = new ArrayList<>();
         for (DataType type : function.parameterTypes()) {
@@ -71,17 +75,58 @@ public final class SqlFunctionBinder {
                             type,
                             CoercionContext.IMPLICIT)));
         }
-        return expansions.expandFunction(function, () -> bindBody(scope, function, values));
+        Expression body = expandFunction(scope, function, values);
+        return expansions.getDepth() == 0 ? markCall(scope, object.id(), values, body) : body;
     }
 
-    /** Binds the body of function to arbitrary arguments. */
-    public static Expression checkBody(Scope scope, SqlFunction function) {
-        return bindBody(
-                scope,
+    /**
+     * Grouping treats a call as an expression of all its arguments that differs from its body, and from the calls of other
+     * functions. Where that matters, returns body within a CASE that shows both, and that the optimizer removes.
+     */
+    private static Expression markCall(Scope scope, int functionId, List<Expression> arguments, Expression body) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        Set<Expression.Column> usedColumns = placeholders.getReferencedColumns(List.of(body));
+        List<Expression> unusedArguments = arguments.stream()
+                .filter(argument -> !usedColumns.containsAll(placeholders.getReferencedColumns(List.of(argument))))
+                .toList();
+        if (unusedArguments.isEmpty() && !scope.hasGroupingSets()) {
+            return body;
+        }
+        List<Expression> conditions = new ArrayList<>(
+                List.of(Literal.FALSE, new Expression.IsNull(new Literal((long) functionId, DataType.BIGINT))));
+        unusedArguments.forEach(argument -> conditions.add(new Expression.IsNull(argument)));
+        return new Expression.Case(
+                List.of(new Expression.And(conditions)), List.of(new Literal(null, body.type())), body, body.type());
+    }
+
+    /** Returns the body of the stored function, with its own literals bound. arguments have the types of its parameters. */
+    public static Expression expandFunction(Scope scope, SqlFunction function, List<Expression> arguments) {
+        LiteralBinder literalBinder = LiteralBinder.createForFunction(
                 function,
-                function.parameterTypes().stream()
-                        .<Expression>map(type -> scope.allocateColumn("argument", type))
-                        .toList());
+                scope.views().isEmpty() ? null : scope.views().getLast(),
+                scope.state().getContext().evaluationContext());
+        return scope.state()
+                .getFunctionExpansions()
+                .expandFunction(function, arguments, literalBinder, () -> bindBody(scope, function, arguments));
+    }
+
+    /**
+     * Returns the body of a function that is being defined, on the columns of allocateArguments.
+     *
+     * @param literalValues receives the values that the function has to store
+     */
+    public static Expression bindDefinition(
+            Scope scope, SqlFunction function, Map<ViewBindings.TypedText, Object> literalValues) {
+        LiteralBinder literalBinder = function.bodyForm() == SqlFunction.BodyForm.RETURN
+                ? LiteralBinder.createRecording(scope.state().getContext().evaluationContext(), literalValues)
+                : LiteralBinder.NONE;
+        return literalBinder.bindBody(bindBody(scope, function, allocateArguments(scope, function)), _ -> false);
+    }
+
+    public static List<Expression> allocateArguments(Scope scope, SqlFunction function) {
+        return function.parameterTypes().stream()
+                .<Expression>map(type -> scope.allocateColumn("argument", type))
+                .toList();
     }
 
     /** The body sees only its parameters. arguments have their types. */
@@ -103,14 +148,17 @@ public final class SqlFunctionBinder {
         try {
             Expression body = ExpressionBinder.bindAsType(
                     bodyScope, SqlParser.parseExpression(function.bodyText()), function.returnType(), "RETURN");
+            SourceMap sourceMap = scope.findSourceMap();
+            if (sourceMap != null) {
+                sourceMap.findLiteralCasts(body);
+            }
             if (!function.isStrict() || nullTests.isEmpty()) {
                 return body;
             }
             Expression hasNoNull = ExpressionBinder.bindExpression(
                     bodyScope,
                     nullTests.size() == 1 ? nullTests.getFirst() : new SqlExpression.Logical(true, nullTests, 0));
-            return new Expression.Case(
-                    List.of(hasNoNull), List.of(body), new Expression.Literal(null, body.type()), body.type());
+            return new Expression.Case(List.of(hasNoNull), List.of(body), new Literal(null, body.type()), body.type());
         } catch (NyalaException e) {
             // Drops the position, which refers to the body.
             throw new NyalaException(e.getSqlState(), e.getMessage(), e).withHint(e.getHint());
@@ -138,7 +186,10 @@ public final class SqlFunctionBinder {
                     ? caller.calledIdsByName()
                     : scope.views().getLast().getBindings().functionIdsByName();
             return idsByName.getOrDefault(name, List.of()).stream()
-                    .flatMap(id -> snapshot.getObjects().findObject(id).stream())
+                    .map(id -> snapshot.getObjects()
+                            .findObject(id)
+                            .orElseThrow(() -> new NyalaException(
+                                    SqlState.UNDEFINED_FUNCTION, "function " + name + " has been dropped")))
                     .toList();
         }
         return listVisibleFunctions(scope, name);
@@ -160,9 +211,10 @@ public final class SqlFunctionBinder {
                 .equals(List.of(object));
         return new FunctionUse(
                 call.position(),
-                call.name().contains(".") || selectsObject.test(call.name())
-                        ? ""
-                        : SqlQuoting.quoteIdentifier(schemaName) + ".",
+                call.name().equals(schemaName + "." + function.name())
+                                || (!call.name().contains(".") && selectsObject.test(call.name()))
+                        ? null
+                        : SqlQuoting.quoteIdentifier(schemaName),
                 selectsObject.test(schemaName + "." + function.name()) ? List.of() : function.parameterTypes());
     }
 

@@ -230,7 +230,7 @@ public final class WindowBinder {
         }
         offset = scope.coerceExpression(offset, type, CoercionContext.IMPLICIT);
         Object value = scope.evaluateConstant(offset, syntax.position(), "frame offset");
-        if (value == null && scope.state().getParameters().hasValues()) {
+        if (value == null && scope.hasValue(offset)) {
             throw createError(SqlState.NULL_VALUE_NOT_ALLOWED, syntax.position(), "frame offset must not be null");
         }
         if ((value instanceof Number number && !(number.doubleValue() >= 0))

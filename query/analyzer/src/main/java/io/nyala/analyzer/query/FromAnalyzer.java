@@ -100,8 +100,9 @@ public final class FromAnalyzer {
         Scope scope = outerScope.createChild(Namespace.EMPTY, Clause.CONSTANT);
         Expression value = ExpressionBinder.bindAsType(scope, percentage, DataType.DOUBLE, "TABLESAMPLE");
         Object constant = scope.evaluateConstant(value, percentage.position(), "the sample percentage");
-        if (constant == null && !scope.state().getParameters().hasValues()) {
-            return item;
+        if (constant == null && !scope.hasValue(value)) {
+            // The plan will not run, but must show that it takes a sample.
+            constant = 100.0;
         }
         if (!(constant instanceof Double percent && percent >= 0 && percent <= 100)) {
             throw createError(

@@ -32,6 +32,7 @@ import io.nyala.vector.type.Names;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** Analyzes function calls in FROM. */
 final class FunctionTableAnalyzer {
@@ -45,6 +46,10 @@ final class FunctionTableAnalyzer {
                 : planSets(scope, table);
         boolean expandsStructs = !namesWholeStruct(table, plan);
         boolean hasRecord = plan.getColumns().stream().anyMatch(column -> isExpanded(column, expandsStructs));
+        if (hasRecord && !scope.views().isEmpty() && !scope.views().getLast().expandsFunctionRows()) {
+            hasRecord = false;
+            Optional.ofNullable(scope.findSourceMap()).ifPresent(sourceMap -> sourceMap.usesFormerSyntax = true);
+        }
         Column onlyOutput = plan.getColumns().size() == 1 ? plan.getColumns().getFirst() : null;
         plan = hasRecord ? expandRecords(scope, plan, expandsStructs, firstCall) : plan;
         List<Field> fields = new ArrayList<>(plan.getFields());
@@ -54,7 +59,7 @@ final class FunctionTableAnalyzer {
         }
         FromItem item = FromAnalyzer.applyAlias(
                 scope, new FromItem(plan.root(), Namespace.ofItem(functionName, null, fields)), table.alias());
-        return onlyOutput != null && onlyOutput.type().kind() != TypeKind.RECORD
+        return onlyOutput != null && !(hasRecord && onlyOutput.type().kind() == TypeKind.RECORD)
                 ? new FromItem(item.plan(), item.namespace().markScalar(new Field(functionName, onlyOutput, null)))
                 : item;
     }

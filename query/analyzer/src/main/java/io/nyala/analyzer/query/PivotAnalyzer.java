@@ -23,6 +23,7 @@ import io.nyala.parser.ast.SqlExpression.ConstantKind;
 import io.nyala.parser.ast.SqlExpression.FunctionCall;
 import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TableReference.PivotEntry;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -159,14 +160,28 @@ final class PivotAnalyzer {
         return cells;
     }
 
-    private static Cell extendCell(Cell cell, TableReference.PivotKey key, PivotEntry entry) {
+    private Cell extendCell(Cell cell, TableReference.PivotKey key, PivotEntry entry) {
         List<SqlExpression> conditions = new ArrayList<>(cell.conditions);
         for (int index = 0; index < key.columns().size(); index++) {
-            SqlExpression value = entry.values().get(index);
+            SqlExpression value =
+                    convertValue(entry.values().get(index), key.columns().get(index));
             conditions.add(new SqlExpression.DistinctTest(key.columns().get(index), value, true, value.position()));
         }
         return new Cell(
                 Stream.concat(cell.names.stream(), Stream.of(entry.name())).toList(), conditions);
+    }
+
+    /** A comparison would widen a real key, which then differs from 0.1, and would refuse a number for a text key. */
+    private SqlExpression convertValue(SqlExpression value, SqlExpression key) {
+        if (!(value instanceof Constant constant)
+                || constant.kind() == ConstantKind.STRING
+                || constant.kind() == ConstantKind.NULL) {
+            return value;
+        }
+        TypeKind kind = ExpressionBinder.bindExpression(scope, key).type().kind();
+        return kind == TypeKind.REAL || kind.isCharacter()
+                ? new Constant(ConstantKind.STRING, constant.text(), constant.position())
+                : value;
     }
 
     private FunctionCall addFilter(FunctionCall call, List<SqlExpression> conditions) {

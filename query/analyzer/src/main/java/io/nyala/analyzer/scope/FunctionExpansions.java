@@ -3,11 +3,15 @@ package io.nyala.analyzer.scope;
 import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.function.expression.Expression;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,40 +21,57 @@ public final class FunctionExpansions {
     private static final int MAX_DEPTH = 32;
     private static final int MAX_EXPANSION_COUNT = 20_000;
 
-    private final Deque<SqlFunction> stack = new ArrayDeque<>(0);
+    /** @param argumentLiterals the string literals of the caller, by identity */
+    private record Frame(SqlFunction function, LiteralBinder literalBinder, Set<Expression> argumentLiterals) {}
+
+    private final Deque<Frame> stack = new ArrayDeque<>(0);
     private final Map<String, List<Integer>> calledIdsByName = new TreeMap<>();
     private int expansionCount;
-    private @Nullable List<FunctionUse> outerBodyUses;
 
-    /** Returns a list that receives the calls in the body of the next function that is expanded. */
-    public List<FunctionUse> recordUsesOfOuterBody() {
-        outerBodyUses = new ArrayList<>();
-        return outerBodyUses;
-    }
-
-    /** Returns that list while that body is being bound. */
-    public @Nullable List<FunctionUse> findRecordedUses() {
-        return stack.size() == 1 ? outerBodyUses : null;
+    /** Returns the number of bodies that are being bound. */
+    public int getDepth() {
+        return stack.size();
     }
 
     /** Returns the function whose body is being bound, if any. */
     public @Nullable SqlFunction findCurrent() {
-        return stack.peek();
+        return stack.isEmpty() ? null : stack.getFirst().function;
     }
 
-    public <T> T expandFunction(SqlFunction function, Supplier<T> binder) {
+    /** Binds the literals of expression that are in the text of the current function. */
+    public Expression bindLiterals(Expression expression) {
+        Frame frame = stack.peek();
+        return frame == null ? expression : frame.literalBinder.bindBody(expression, frame.argumentLiterals::contains);
+    }
+
+    /** Returns the result of bodyBinder, in which literalBinder has bound the literals that are not from arguments. */
+    public Expression expandFunction(
+            SqlFunction function,
+            List<Expression> arguments,
+            LiteralBinder literalBinder,
+            Supplier<Expression> bodyBinder) {
         if (stack.size() == MAX_DEPTH || ++expansionCount > MAX_EXPANSION_COUNT) {
             throw new NyalaException(
                     SqlState.STATEMENT_TOO_COMPLEX,
                     "function \"%s\" is recursive, or the statement exceeds %d levels or %d calls of SQL functions"
                             .formatted(function.name(), MAX_DEPTH, MAX_EXPANSION_COUNT));
         }
-        stack.push(function);
+        Set<Expression> argumentLiterals = Collections.newSetFromMap(new IdentityHashMap<>());
+        arguments.forEach(argument -> collectLiterals(argument, argumentLiterals));
+        stack.push(new Frame(function, literalBinder, argumentLiterals));
         try {
-            return binder.get();
+            return bindLiterals(bodyBinder.get());
         } finally {
             stack.pop();
         }
+    }
+
+    private static void collectLiterals(Expression expression, Set<Expression> literals) {
+        Expression.Cast cast = LiteralBinder.findLiteralCast(expression);
+        if (cast != null) {
+            literals.add(cast.operand());
+        }
+        expression.getChildren().forEach(child -> collectLiterals(child, literals));
     }
 
     /** Records that the statement's own text calls functionId by name. */

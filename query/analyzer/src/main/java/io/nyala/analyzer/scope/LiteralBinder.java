@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.context.ViewBindings.TypedText;
 import io.nyala.analyzer.context.ViewDialect;
@@ -32,6 +33,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 public final class LiteralBinder {
     /** For a statement that is defined and executed in the same session state. */
     public static final LiteralBinder NONE = new LiteralBinder(_ -> null);
+
+    private static final Pattern CLOCK_WORDS =
+            Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
 
     private final Function<Cast, @Nullable Object> valueFinder;
 
@@ -98,6 +104,29 @@ public final class LiteralBinder {
                 }));
     }
 
+    /**
+     * Uses the values that function has recorded. A view that an earlier release stored has those of the functions that it
+     * calls, and keeps them, unless they come from the clock.
+     *
+     * @param view the view or policy that calls function, if any
+     */
+    public static LiteralBinder createForFunction(
+            SqlFunction function, @Nullable ViewExpansion view, EvaluationContext context) {
+        if (function.bodyForm() != SqlFunction.BodyForm.UNRECORDED || view == null) {
+            return new LiteralBinder(cast -> function.literalValues().get(getTypedText(cast)));
+        }
+        return new LiteralBinder(cast -> {
+            TypedText literal = getTypedText(cast);
+            Object value = view.getBindings().literalValues().get(literal);
+            // A value that the session would read anyway stays unbound, so that the view can be printed.
+            return value == null
+                            || CLOCK_WORDS.matcher(literal.text()).find()
+                            || ConstantFolder.foldConstants(cast, context).equals(new Literal(value, cast.type()))
+                    ? null
+                    : value;
+        });
+    }
+
     /** Returns expression as a cast of a string literal, or null if it is not one. */
     static @Nullable Cast findLiteralCast(Expression expression) {
         return expression instanceof Cast cast
@@ -112,6 +141,25 @@ public final class LiteralBinder {
             Cast cast = findLiteralCast(node);
             Object value = cast == null ? null : valueFinder.apply(cast);
             return value == null ? node : new Literal(value, node.type());
+        });
+    }
+
+    /**
+     * Like bindExpression for a part of a function's body. A literal without a value becomes a cast of text, which the
+     * executing session evaluates and no caller's binder replaces.
+     *
+     * @param isArgument whether a string literal is the caller's
+     */
+    public Expression bindBody(Expression expression, Predicate<Expression> isArgument) {
+        return Expressions.rewriteBottomUp(expression, node -> {
+            Cast cast = findLiteralCast(node);
+            if (cast == null || isArgument.test(cast.operand())) {
+                return node;
+            }
+            Object value = valueFinder.apply(cast);
+            return value != null
+                    ? new Literal(value, cast.type())
+                    : new Cast(new Literal(getTypedText(cast).text(), DataType.TEXT), cast.type(), cast.isExplicit());
         });
     }
 

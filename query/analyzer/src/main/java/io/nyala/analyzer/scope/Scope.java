@@ -1,5 +1,7 @@
 package io.nyala.analyzer.scope;
 
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.VolatileValues;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.common.SqlState;
 import io.nyala.function.CoercionContext;
@@ -8,6 +10,7 @@ import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.List;
@@ -55,14 +58,19 @@ public record Scope(
         return null;
     }
 
-    /** Returns the source map if the text being analyzed is that of the view being printed. */
+    /** Returns the source map if the text being analyzed is that of the view or function being printed. */
     public @Nullable SourceMap findSourceMap() {
-        return views.size() == 1 ? state.getSourceMap() : null;
+        return views.size() + state.getFunctionExpansions().getDepth() == 1 ? state.getSourceMap() : null;
     }
 
     /** Returns the role whose privileges and policies apply: the user's, or inside a view its owner's. */
     public int getRoleId() {
         return views.isEmpty() ? state.getUserId() : views.getLast().getView().getOwnerId();
+    }
+
+    /** Whether this SELECT or an enclosing one has grouping sets. */
+    public boolean hasGroupingSets() {
+        return calls.getWrittenExpressions().isRecording() || (parent != null && parent.hasGroupingSets());
     }
 
     public boolean hasOuterColumns() {
@@ -92,7 +100,25 @@ public record Scope(
         return state.getParameters().inferTypes(TypeCoercion.coerceExpression(expression, type, context));
     }
 
-    /** Evaluates expression, which must use no column. description names it in the error message. */
+    /**
+     * Whether evaluateConstant evaluates expression. The analysis of a definition runs in the session of whoever lists or
+     * restores it, so it calls no volatile function and no session function. Only an execution changes a session.
+     */
+    public boolean isEvaluated(Expression expression) {
+        return state.readsRows()
+                ? state.getContext().volatileValues().isExecuting() || !VolatileValues.hasEffect(expression)
+                : !FunctionRegistry.isVolatile(expression) && !FunctionRegistry.requiresCoordinator(expression);
+    }
+
+    /** Whether a null from evaluateConstant is the value of expression, and does not stand for an unknown one. */
+    public boolean hasValue(Expression expression) {
+        return state.getParameters().hasValues() && isEvaluated(expression);
+    }
+
+    /**
+     * Evaluates expression, which must use no column, or returns null unless isEvaluated. description names it in the error
+     * message.
+     */
     public @Nullable Object evaluateConstant(Expression expression, int position, String description) {
         if (!Expressions.getColumns(expression).isEmpty()) {
             throw Errors.createError(
@@ -100,8 +126,19 @@ public record Scope(
         }
         LiteralBinder binder =
                 views.isEmpty() ? state.getLiteralBinder() : views.getLast().getLiteralBinder();
-        return ConstantFolder.evaluateConstant(
-                binder.bindExpression(expression), state.getContext().evaluationContext());
+        Expression bound = binder.bindExpression(expression);
+        return isEvaluated(expression) ? evaluateOnce(bound, position) : null;
+    }
+
+    /** Evaluates expression, which uses no column. Each analysis of one statement gets the same value of a volatile one. */
+    public @Nullable Object evaluateOnce(Expression expression, int position) {
+        AnalysisContext context = state.getContext();
+        if (!FunctionRegistry.isVolatile(expression)) {
+            return ConstantFolder.evaluateConstant(expression, context.evaluationContext());
+        }
+        VolatileValues.Site site = new VolatileValues.Site(
+                views.stream().map(view -> view.getView().getId()).toList(), position, expression);
+        return context.volatileValues().evaluateOnce(site, state.countOccurrence(site), context.evaluationContext());
     }
 
     /** Gives the type text to an expression that has no type. */

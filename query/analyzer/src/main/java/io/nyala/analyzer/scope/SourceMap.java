@@ -70,6 +70,9 @@ public final class SourceMap {
     /** The casts of each string literal that LiteralBinder binds, by the literal's position. */
     public final Map<Integer, Set<Cast>> literalCasts = new HashMap<>();
 
+    /** Whether the text has a clause whose meaning has changed since its dialect. */
+    public boolean usesFormerSyntax;
+
     private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
     private final Set<Expression> visitedExpressions = Collections.newSetFromMap(new IdentityHashMap<>());
 

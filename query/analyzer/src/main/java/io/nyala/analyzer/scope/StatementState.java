@@ -8,6 +8,7 @@ import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.context.AnalyzedQuery.ResultColumn;
 import io.nyala.analyzer.context.AnalyzerLimits;
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.analyzer.context.VolatileValues;
 import io.nyala.analyzer.scope.QueryPlan.OutputColumn;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -36,6 +37,7 @@ public final class StatementState {
     private final List<ColumnOrigin> selectedRowFields = new ArrayList<>();
     private final Set<Long> tableIds = new LinkedHashSet<>();
     private final Map<Expression.Column, UseCheck> useChecksByColumn = new HashMap<>();
+    private final Map<VolatileValues.Site, Integer> occurrenceCounts = new HashMap<>();
     private final boolean hasRowMarkers;
 
     private final LiteralBinder literalBinder;
@@ -94,6 +96,16 @@ public final class StatementState {
         return checksPrivileges && (checksViewOwners || !isInsideView);
     }
 
+    /** False for a query that is only stored or printed. */
+    public boolean readsRows() {
+        return checksPrivileges(true);
+    }
+
+    /** Returns how often this analysis has evaluated site, including this time. */
+    int countOccurrence(VolatileValues.Site site) {
+        return occurrenceCounts.merge(site, 1, Integer::sum);
+    }
+
     /** For a query that is only stored as a view. A dump defines all views before it grants their owners any privilege. */
     public void skipChecksOfViewOwners() {
         checksViewOwners = false;
@@ -101,7 +113,7 @@ public final class StatementState {
 
     @Nullable
     SourceMap getSourceMap() {
-        return functionExpansions.findCurrent() == null ? sourceMap : null;
+        return sourceMap;
     }
 
     public CatalogVectors getCatalogVectors() {

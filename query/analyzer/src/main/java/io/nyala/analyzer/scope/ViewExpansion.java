@@ -82,6 +82,11 @@ public final class ViewExpansion {
         return bindings.bindsRowFields() || bindings.dialect().equals(ViewDialect.INITIAL);
     }
 
+    /** In the initial dialect, a function in FROM that returns rows has one column. */
+    public boolean expandsFunctionRows() {
+        return !bindings.dialect().equals(ViewDialect.INITIAL);
+    }
+
     public void recordWholeRow(RelationRows.RelationRow row) {
         wholeRowRelationIds.add(row.relationId());
     }

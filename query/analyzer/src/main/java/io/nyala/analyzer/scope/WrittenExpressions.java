@@ -14,6 +14,10 @@ public final class WrittenExpressions {
     private final Set<Expression> generated = Collections.newSetFromMap(new IdentityHashMap<>());
     private boolean isRecording;
 
+    boolean isRecording() {
+        return isRecording;
+    }
+
     public void startRecording() {
         isRecording = true;
     }

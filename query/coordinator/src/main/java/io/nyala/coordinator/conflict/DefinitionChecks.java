@@ -6,12 +6,16 @@ import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.DefinitionKey.Aspect;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ReadKey;
+import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
+import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.metadata.statistics.WriteStatistics;
 import java.util.ArrayList;
@@ -46,7 +50,7 @@ final class DefinitionChecks {
     /** Returns the keys of the permanent columns that a temporary view uses, whose types it stores. */
     static List<ReadKey> listColumnKeys(Change.CreateView view, MetadataSnapshot base) {
         DefinitionChecks checks = new DefinitionChecks(base, ActingRoles.NONE);
-        checks.addUsedColumns(view);
+        checks.addUsedColumns(view.definition());
         return checks.keys;
     }
 
@@ -63,16 +67,23 @@ final class DefinitionChecks {
         addRole(roles.sessionRoleId());
         addRole(roles.currentRoleId());
         switch (change) {
-            case Change.AddColumn _,
-                    Change.Deletion _,
-                    Change.DropObject _,
-                    Change.DropRelation _,
-                    Change.SetOwner _,
-                    Change.SetPrivileges _ -> {}
+            case Change.AddColumn _, Change.Deletion _, Change.SetOwner _, Change.SetPrivileges _ -> {}
+            case Change.DropObject _ -> {
+                if (base.getObjects()
+                        .findObject(targetId)
+                        .filter(object -> object.kind() == ObjectKind.FUNCTION)
+                        .isPresent()) {
+                    addDependents(Aspect.CALLERS, targetId);
+                }
+            }
+            case Change.DropRelation _, Change.DropSchema _ -> addDependents(Aspect.READING_POLICIES, targetId);
             case Change.OverwritePartitions overwrite -> addAppend(targetId, overwrite.files(), overwrite.statistics());
             case Change.DropPartitions drop ->
                 drop.conditions().forEach(condition -> addColumn(targetId, condition.columnId()));
-            case Change.DropColumn drop -> addColumn(targetId, drop.columnId());
+            case Change.DropColumn drop -> {
+                addColumn(targetId, drop.columnId());
+                addDependents(Aspect.READING_POLICIES, targetId);
+            }
             case Change.RenameColumn rename -> addColumn(targetId, rename.columnId());
             case Change.AlterColumnType alter -> addColumn(targetId, alter.columnId());
             case Change.DropNotNull drop -> addColumn(targetId, drop.columnId());
@@ -88,8 +99,8 @@ final class DefinitionChecks {
                 addObject(create.schemaId());
                 addDefaultPrivileges(create.ownerId());
                 addDefinition(targetId);
-                create.definition().dependencies().forEach(dependency -> addObject(dependency.relationId()));
-                addUsedColumns(create);
+                addSources(create.definition());
+                addFunctions(FunctionCalls.listCalledIds(create.definition()));
             }
             case Change.UndropTable undrop -> {
                 addObject(undrop.schemaId());
@@ -137,6 +148,30 @@ final class DefinitionChecks {
     private void addParent(CatalogObject object) {
         addObject(object.parentId());
         object.columnIds().forEach(columnId -> addColumn(object.parentId(), columnId));
+        addFunctions(FunctionCalls.listCalledIds(object));
+        if (object.kind() == ObjectKind.POLICY) {
+            RowPolicy.decodePolicy(object).streamConditions().forEach(this::addSources);
+        }
+    }
+
+    private void addSources(ViewDefinition definition) {
+        definition.dependencies().forEach(dependency -> addObject(dependency.relationId()));
+        addUsedColumns(definition);
+    }
+
+    /** Verifies only that the functions exist, since their callers follow a replacement. */
+    private void addFunctions(List<Integer> functionIds) {
+        functionIds.stream()
+                .flatMap(id -> base.getObjects().findObject(id).stream())
+                .forEach(function -> keys.add(
+                        DefinitionKey.ofObjectName(ObjectKind.FUNCTION, function.parentId(), function.name())));
+    }
+
+    private void addDependents(Aspect aspect, int objectId) {
+        if (base.hasFeature(Feature.DEPENDENT_KEYS)
+                && base.findOwnerId(objectId).isPresent()) {
+            keys.add(DefinitionKey.ofObject(aspect, objectId));
+        }
     }
 
     private void addDefinition(int relationId) {
@@ -153,8 +188,8 @@ final class DefinitionChecks {
         }
     }
 
-    private void addUsedColumns(Change.CreateView view) {
-        view.definition()
+    private void addUsedColumns(ViewDefinition definition) {
+        definition
                 .dependencies()
                 .forEach(dependency ->
                         dependency.columnIds().forEach(columnId -> addColumn(dependency.relationId(), columnId)));

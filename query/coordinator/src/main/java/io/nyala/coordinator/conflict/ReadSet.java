@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -48,13 +49,18 @@ public final class ReadSet {
 
     /** Returns the ids of the tables that the unoptimized plan root reads. */
     public static Set<Integer> findReadTableIds(PlanNode root) {
-        Set<Integer> tableIds = new HashSet<>();
+        return findScanIds(root).stream().map(Long::intValue).collect(Collectors.toSet());
+    }
+
+    /** Like findReadTableIds, with the versions that ScanTableIds encodes. */
+    public static Set<Long> findScanIds(PlanNode root) {
+        Set<Long> tableIds = new HashSet<>();
         Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
         Deque<PlanNode> pendingNodes = new ArrayDeque<>(List.of(root));
         while (!pendingNodes.isEmpty()) {
             PlanNode node = pendingNodes.pop();
             if (node instanceof PlanNode.TableScan scan) {
-                tableIds.add((int) scan.tableId());
+                tableIds.add(scan.tableId());
             } else if (visitedNodes.add(node)) {
                 pendingNodes.addAll(node.getInputs());
             }

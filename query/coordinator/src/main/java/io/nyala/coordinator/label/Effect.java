@@ -6,6 +6,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +146,8 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                         name,
                         (snapshot, id) ->
                                 Optional.of(snapshot.getClusterExtensions().getValue(~id))));
+            // A repetition assigns the next count.
+            case Change.SetExtension set when set.tag() == Extension.TABLE_REFRESH_COUNT.getTag() -> List.of();
             case Change.SetExtension set -> List.of(ofExtension(name, set.tag()));
             default -> List.of();
         };

@@ -6,6 +6,7 @@ import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,7 +14,10 @@ import java.util.function.BooleanSupplier;
  * the statement is analyzed and executed again.
  */
 final class StatementRetry {
-    private static final int MAX_ATTEMPT_COUNT = 8;
+    private static final int MIN_ATTEMPT_COUNT = 8;
+
+    /** Short statements get further attempts, since of those that change one object only one commits per round. */
+    private static final long RETRY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private StatementRetry() {}
 
@@ -28,6 +32,7 @@ final class StatementRetry {
     }
 
     static void commitWithRetries(Session session) {
+        long startNanos = System.nanoTime();
         for (int attemptCount = 1; ; attemptCount++) {
             BooleanSupplier repeater = session.getTransaction().findStatementRepeater();
             try {
@@ -35,7 +40,7 @@ final class StatementRetry {
                 return;
             } catch (NyalaException e) {
                 if (repeater == null
-                        || attemptCount == MAX_ATTEMPT_COUNT
+                        || (attemptCount >= MIN_ATTEMPT_COUNT && System.nanoTime() - startNanos > RETRY_WINDOW_NANOS)
                         || !(Conflicts.isDefinitionConflict(e) || e.hasKind(ErrorKind.OBJECT_EXISTENCE))) {
                     throw e;
                 }

@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.RevocationCheck;
+import io.nyala.analyzer.context.VolatileValues;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.Revocations;
@@ -25,6 +26,7 @@ public final class StatementScopes {
     private final StatementContext statement;
     private final Session session;
     private final @Nullable PreparedStatement prepared;
+    private final VolatileValues volatileValues;
     /** The latest snapshot, if the statement reads an earlier one that its transaction has pinned. */
     private @Nullable MetadataSnapshot latestSnapshot;
 
@@ -34,6 +36,11 @@ public final class StatementScopes {
         this.statement = statement;
         this.session = session;
         this.prepared = prepared;
+        volatileValues = new VolatileValues(!statement.isDescribing());
+    }
+
+    public VolatileValues getVolatileValues() {
+        return volatileValues;
     }
 
     /**
@@ -58,22 +65,23 @@ public final class StatementScopes {
             fence = CompletableFuture.completedFuture(pinnedSnapshot);
         }
         statement.updateInfo(_ -> {});
-        MetadataSnapshot snapshot = fence.state() == Future.State.SUCCESS
+        MetadataSnapshot localSnapshot = fence.state() == Future.State.SUCCESS
                 ? fence.resultNow()
                 : session.getServices().metadata().getSnapshot();
-        Supplier<T> outcome = session.getFence().detectFrequentVersions() ? null : tryPlanning(snapshot, planner);
+        Supplier<T> outcome = session.getFence().detectFrequentVersions()
+                ? null
+                : volatileValues.runSpeculatively(() -> tryPlanning(localSnapshot, planner));
         long waitStartNanos = System.nanoTime();
         MetadataSnapshot fencedSnapshot = session.getCancellation().awaitResult(fence);
         long fenceNanos = System.nanoTime() - waitStartNanos;
         session.getCatalogCalls().recordWait(fenceNanos);
         session.refreshResourceGroup(Objects.requireNonNullElse(latestSnapshot, fencedSnapshot));
-        if (outcome == null || fencedSnapshot != snapshot) {
-            snapshot = fencedSnapshot;
-            outcome = tryPlanning(snapshot, planner);
+        if (outcome == null || fencedSnapshot != localSnapshot) {
+            outcome = tryPlanning(fencedSnapshot, planner);
         }
-        long version = snapshot.getVersion();
+        long version = fencedSnapshot.getVersion();
         session.getFence().recordVersion(version);
-        session.getTransaction().recordSnapshot(snapshot, session.getStatementMicros());
+        session.getTransaction().recordSnapshot(fencedSnapshot, session.getStatementMicros());
         statement.updateInfo(info -> info.setFenceNanos(fenceNanos).setMetadataVersion(version));
         return outcome.get();
     }
@@ -159,7 +167,8 @@ public final class StatementScopes {
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
                 createRevocationCheck(committedSnapshot),
-                timeMicros -> session.getTransaction().findVersion(catalog.getSnapshot(), timeMicros)));
+                timeMicros -> session.getTransaction().findVersion(catalog.getSnapshot(), timeMicros),
+                volatileValues));
         return new SnapshotScope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);
     }
 

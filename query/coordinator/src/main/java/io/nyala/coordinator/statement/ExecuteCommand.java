@@ -52,6 +52,9 @@ final class ExecuteCommand implements Explainable {
         bound = new Bound(
                 Commands.createCommand(parsed.statement()),
                 context.withStatement(prepared, new Parameters.Bound(values)));
+        if (!context.getScopes().getVolatileValues().isExecuting()) {
+            bound.context().getScopes().getVolatileValues().skipExecution();
+        }
         return bound.command().describeColumns(bound.context()).map(prepared::checkColumns);
     }
 

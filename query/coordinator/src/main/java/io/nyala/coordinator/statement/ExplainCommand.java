@@ -57,6 +57,9 @@ final class ExplainCommand implements Command {
 
     @Override
     public CommandResult execute(StatementContext context) {
+        if (!isAnalyze) {
+            context.getScopes().getVolatileValues().skipExecution();
+        }
         StatementContext.Plan plan = explained.getPlan(context);
         PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
         List<PlannedQuery> revisions =

@@ -168,6 +168,7 @@ record CatalogFunctions(CatalogView catalog) {
                 names.findSchema(ObjectNames.parseName(text).toString())
                         .map(schema -> Long.valueOf(schema.id()))
                         .orElse(null);
+            case "pg_get_expr" -> DumpedDefinitions.getExpression(catalog, text);
             case "pg_get_viewdef" -> names.getRelation(text).formatViewStatement(catalog);
             case "pg_database_size" -> getDatabaseSize();
             case "producer_sequence" ->

@@ -202,6 +202,11 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
         RollupQuery query = findRollupQuery();
         return query == null
                 ? null
-                : CatalogRelation.of(catalog.getSnapshot(), query.toView(table)).formatViewQuery(catalog);
+                : DumpedDefinitions.getText(
+                        catalog,
+                        CatalogRelation.createPrinter(catalog, query.toView(table))
+                                .formatQuery(false),
+                        "rollup",
+                        getName());
     }
 }

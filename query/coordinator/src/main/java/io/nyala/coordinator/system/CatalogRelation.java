@@ -3,8 +3,6 @@ package io.nyala.coordinator.system;
 import io.nyala.analyzer.ViewPrinter;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.Parameters;
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.function.EvaluationContext;
@@ -81,9 +79,7 @@ public record CatalogRelation(
      */
     @Nullable
     String formatDumpedSource(CatalogView catalog) {
-        if (!(stored instanceof TableMetadata table)
-                || !table.isExternal()
-                || !catalog.getSearchPath().isEmpty()) {
+        if (!(stored instanceof TableMetadata table) || !table.isExternal() || !DumpedDefinitions.isDumping(catalog)) {
             return null;
         }
         ExternalDefinition definition = ExternalDefinition.of(table);
@@ -118,35 +114,31 @@ public record CatalogRelation(
 
     /** Returns the query of a view as the session of catalog would write it, and null for a table. */
     public @Nullable String formatViewQuery(CatalogView catalog) {
-        return formatView(catalog, false);
+        ViewMetadata view = MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), stored);
+        return view == null
+                ? null
+                : createPrinter(catalog, view).formatQuery(false).formatMarkedText("view");
     }
 
     /** Like formatViewQuery, with the view's column names and the final semicolon that pg_dump expects. */
     @Nullable
     String formatViewStatement(CatalogView catalog) {
-        String query = formatView(catalog, true);
-        // pg_dump empties the search path. Other sessions get the text, so that a listing of views does not fail.
-        if (query != null && catalog.getSearchPath().isEmpty() && ViewPrinter.isUnprintable(query)) {
-            throw new NyalaException(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "view %s.%s cannot be dumped, because no text equals it: a literal has several types, or the table of a whole row has changed"
-                                    .formatted(schema.name(), name))
-                    .withHint(
-                            "SHOW CREATE VIEW shows its text. Define it again, with one literal per type, or leave it out with pg_dump --exclude-table.");
-        }
-        return query == null ? null : query + ";";
+        ViewMetadata view = MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), stored);
+        return view == null
+                ? null
+                : DumpedDefinitions.getText(
+                                catalog,
+                                createPrinter(catalog, view).formatQuery(true),
+                                "view",
+                                schema.name() + "." + name)
+                        + ";";
     }
 
-    private @Nullable String formatView(CatalogView catalog, boolean namesColumns) {
-        ViewMetadata view = MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), stored);
-        if (view == null) {
-            return null;
-        }
-        return ViewPrinter.formatQuery(
+    static ViewPrinter createPrinter(CatalogView catalog, ViewMetadata view) {
+        return new ViewPrinter(
                 createPrintingContext(catalog),
                 relation -> catalog.isVisible(of(catalog.getSnapshot(), relation)),
-                view,
-                namesColumns);
+                view);
     }
 
     static AnalysisContext createPrintingContext(CatalogView catalog) {

@@ -1,16 +1,23 @@
 package io.nyala.coordinator.system;
 
 import io.nyala.analyzer.FunctionPrinter;
+import io.nyala.analyzer.PrintedText;
 import io.nyala.analyzer.context.SqlFunction;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
+import io.nyala.parser.SourceToken;
+import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,19 +29,29 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
         return new CatalogRoutine(object.id(), object.parentId(), object.ownerId(), SqlFunction.decodeFunction(object));
     }
 
+    /**
+     * Whether psql would take the rest of a dump, with the rows of its tables, for a part of the function's statement. It counts
+     * BEGIN and END outside parentheses, and pg_dump prints these two names without quotes.
+     */
+    public static boolean opensBlockInPsql(String schemaName, String functionName) {
+        return schemaName.equals("begin") || functionName.equals("begin");
+    }
+
     /** Returns the statement that creates this SQL function in the session of catalog. */
     public String formatStatement(CatalogView catalog) {
+        String schemaName = getSchemaName(catalog);
+        UnaryOperator<String> quoter = name -> name.equals("begin") ? "\"begin\"" : SqlQuoting.quoteIdentifier(name);
+        String body = printBody(catalog).formatMarkedText("function");
         return "CREATE FUNCTION %s.%s(%s) RETURNS %s%s %s"
                 .formatted(
-                        SqlQuoting.quoteIdentifier(catalog.getSnapshot()
-                                .findSchema(schemaId)
-                                .orElseThrow()
-                                .name()),
-                        SqlQuoting.quoteIdentifier(function.name()),
+                        quoter.apply(schemaName),
+                        quoter.apply(function.name()),
                         formatParameters(),
                         function.returnType().formatDeclaration(),
                         function.isStrict() ? " STRICT" : "",
-                        formatBody(catalog));
+                        hasReturnBody()
+                                ? formatReturn(body)
+                                : "LANGUAGE sql AS " + SqlQuoting.quoteLiteral("SELECT " + body));
     }
 
     /** Implements pg_function_is_visible and the functions whose names start with pg_get_function. */
@@ -51,7 +68,7 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
         return found.map(routine -> switch (name) {
                     case "pg_get_function_result" ->
                         routine.function.returnType().formatDeclaration();
-                    case "pg_get_function_sqlbody" -> routine.formatBody(catalog);
+                    case "pg_get_function_sqlbody" -> routine.formatSqlBody(catalog);
                     case "pg_get_functiondef" -> routine.formatStatement(catalog);
                     default -> routine.formatParameters();
                 })
@@ -59,10 +76,14 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
     }
 
     static SystemTable<CatalogRoutine> defineFunctions() {
-        return SystemTable.ofSmall("pg_proc", CatalogRoutine::streamRoutines)
+        return SystemTable.<CatalogRoutine>ofRelations("pg_proc", 0.4, (catalog, restrictions) -> {
+                    // pg_dump reads prosrc by one query per function.
+                    Predicate<Object> isSelected = restrictions.getTest("oid");
+                    return streamRoutines(catalog).filter(routine -> isSelected.test(routine.oid));
+                })
                 .addColumns("oid oid", CatalogRoutine::oid)
                 .addColumns("proname name", routine -> routine.function.name())
-                .addColumns("prosrc text", routine -> routine.function.bodyText())
+                .addLookups("prosrc text", (catalog, routine) -> routine.formatSource(catalog))
                 .addColumns("pronamespace oid", CatalogRoutine::schemaId)
                 .addColumns("proowner oid", CatalogRoutine::ownerId)
                 .addColumns("prolang oid", routine -> routine.isBuiltIn() ? 0 : SQL_LANGUAGE_OID)
@@ -117,7 +138,16 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
                                 CatalogTypes.findFunctionOid(name).orElseThrow(),
                                 SystemSchema.PG_CATALOG.toSchema().id(),
                                 Role.ADMINISTRATOR_ID,
-                                new SqlFunction(name, List.of(), List.of(), DataType.UNKNOWN, true, name, Map.of()))),
+                                new SqlFunction(
+                                        name,
+                                        List.of(),
+                                        List.of(),
+                                        DataType.UNKNOWN,
+                                        true,
+                                        name,
+                                        Map.of(),
+                                        SqlFunction.BodyForm.QUOTED,
+                                        Map.of()))),
                 catalog.getSnapshot().getObjects().getObjectsById().values().stream()
                         .filter(object -> object.kind() == ObjectKind.FUNCTION)
                         .map(CatalogRoutine::of));
@@ -127,8 +157,52 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
         return schemaId == SystemSchema.PG_CATALOG.toSchema().id();
     }
 
-    private String formatBody(CatalogView catalog) {
-        return "RETURN " + FunctionPrinter.formatBody(CatalogRelation.createPrintingContext(catalog), function);
+    private boolean hasReturnBody() {
+        return function.bodyForm() == SqlFunction.BodyForm.RETURN;
+    }
+
+    private String getSchemaName(CatalogView catalog) {
+        return catalog.getSnapshot().findSchema(schemaId).orElseThrow().name();
+    }
+
+    private PrintedText printBody(CatalogView catalog) {
+        return FunctionPrinter.formatBody(CatalogRelation.createPrintingContext(catalog), function);
+    }
+
+    private String formatSource(CatalogView catalog) {
+        return isBuiltIn() || hasReturnBody()
+                ? function.bodyText()
+                : "SELECT " + printBody(catalog).formatMarkedText("function");
+    }
+
+    /** Returns null for a quoted body. pg_dump asks for that of each function that it dumps, and then prints prosrc. */
+    private @Nullable String formatSqlBody(CatalogView catalog) {
+        String schemaName = getSchemaName(catalog);
+        String qualifiedName = schemaName + "." + function.name();
+        if (opensBlockInPsql(schemaName, function.name())
+                && DumpedDefinitions.isDumping(catalog)
+                && !catalog.getEnvironment().settings().isEnabled(Setting.QUOTE_ALL_IDENTIFIERS)) {
+            throw new NyalaException(
+                            SqlState.RESERVED_NAME,
+                            "function " + qualifiedName
+                                    + " cannot be dumped, because psql takes \"begin\" for a keyword")
+                    .withHint("Pass --quote-all-identifiers to pg_dump.");
+        }
+        String body = DumpedDefinitions.getText(catalog, printBody(catalog), "function", qualifiedName);
+        return hasReturnBody() ? formatReturn(body) : null;
+    }
+
+    /** The parentheses keep psql from counting a parameter or field named "begin". */
+    private static String formatReturn(String body) {
+        List<SourceToken> tokens = SourceToken.listTokens(body);
+        int depth = 0;
+        for (SourceToken token : tokens.subList(0, tokens.size() - 2)) {
+            depth += token.syntax().equals("(") ? 1 : token.syntax().equals(")") ? -1 : 0;
+            if (depth == 0) {
+                break;
+            }
+        }
+        return depth > 0 ? "RETURN " + body : "RETURN (" + body + ")";
     }
 
     private String formatParameters() {

@@ -1,15 +1,25 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.materialized.MaterializedViews;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The relations of pg_catalog from which pg_dump and dbt learn what views and functions depend on. A view's rule has the view's OID. */
 final class PgDependencyTables {
     private static final String NORMAL = "n";
+    private static final String AUTOMATIC = "a";
     private static final String INTERNAL = "i";
     private static final String EXTENSION_MEMBER = "e";
 
@@ -68,14 +78,53 @@ final class PgDependencyTables {
     }
 
     private static Stream<Dependency> streamOtherDependencies(CatalogView catalog) {
-        return Stream.concat(
-                Stream.of(createMembership(
-                        "pg_namespace", SystemSchema.SYSTEM.toSchema().id())),
-                CatalogRoutine.streamRoutines(catalog)
-                        .flatMap(routine -> routine.function().calledIdsByName().values().stream()
-                                .flatMap(List::stream)
-                                .map(calledId -> new Dependency(
-                                        "pg_proc", (int) routine.oid(), "pg_proc", calledId, 0, NORMAL))));
+        Stream.Builder<Dependency> rows = Stream.builder();
+        rows.add(createMembership("pg_namespace", SystemSchema.SYSTEM.toSchema().id()));
+        CatalogRoutine.streamRoutines(catalog)
+                .forEach(routine -> addBindings(
+                        rows,
+                        "pg_proc",
+                        (int) routine.oid(),
+                        routine.function().calledIdsByName(),
+                        routine.function().literalValues()));
+        // pg_restore --jobs orders the rows of a table and the objects that belong to it by these.
+        catalog.getSnapshot().getTables().filter(CatalogView::isUserRelation).forEach(table -> {
+            if (PrimaryKey.of(table).isDefined()) {
+                rows.add(new Dependency("pg_constraint", table.getId(), "pg_class", table.getId(), 0, AUTOMATIC));
+            }
+            for (CatalogObject object : catalog.getSnapshot().getObjects().listChildren(table.getId())) {
+                if (object.kind() == ObjectKind.INDEX || object.kind() == ObjectKind.ROLLUP) {
+                    rows.add(new Dependency("pg_class", object.id(), "pg_class", table.getId(), 0, AUTOMATIC));
+                }
+            }
+        });
+        for (RowPolicy policy : RowPolicy.listAllPolicies(catalog.getSnapshot())) {
+            policy.streamDependencies()
+                    .map(ViewDefinition.Dependency::relationId)
+                    .distinct()
+                    .forEach(id -> rows.add(new Dependency(
+                            "pg_policy", policy.id(), "pg_class", id, 0, id == policy.tableId() ? AUTOMATIC : NORMAL)));
+            FunctionCalls.listCalledIds(policy.toObject())
+                    .forEach(id -> rows.add(new Dependency("pg_policy", policy.id(), "pg_proc", id, 0, NORMAL)));
+        }
+        return rows.build();
+    }
+
+    /** Adds the functions that a definition calls, and the relations that its regclass literals name. */
+    private static void addBindings(
+            Stream.Builder<Dependency> rows,
+            String catalogName,
+            int objectId,
+            Map<String, List<Integer>> functionIdsByName,
+            Map<ViewBindings.TypedText, Object> literalValues) {
+        functionIdsByName.values().stream()
+                .flatMap(List::stream)
+                .forEach(id -> rows.add(new Dependency(catalogName, objectId, "pg_proc", id, 0, NORMAL)));
+        literalValues.forEach((literal, value) -> {
+            if (literal.typeOid() == DataType.of(TypeKind.REGCLASS).getOid()) {
+                rows.add(new Dependency(catalogName, objectId, "pg_class", ((Long) value).intValue(), 0, NORMAL));
+            }
+        });
     }
 
     private static Stream<Dependency> streamDependencies(CatalogView catalog, CatalogRelation relation) {
@@ -90,6 +139,8 @@ final class PgDependencyTables {
         ViewMetadata view = MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), relation.stored());
         if (view != null) {
             rows.add(new Dependency("pg_rewrite", view.getId(), "pg_class", view.getId(), 0, INTERNAL));
+            ViewBindings bindings = ViewBindings.readBindings(catalog.getSnapshot(), view);
+            addBindings(rows, "pg_rewrite", view.getId(), bindings.functionIdsByName(), bindings.literalValues());
             for (ViewDefinition.Dependency used : view.getDefinition().dependencies()) {
                 for (int columnId : used.columnIds().isEmpty() ? List.of(0) : used.columnIds()) {
                     rows.add(new Dependency(

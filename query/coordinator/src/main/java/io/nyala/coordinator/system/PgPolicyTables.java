@@ -1,6 +1,6 @@
 package io.nyala.coordinator.system;
 
-import io.nyala.analyzer.ViewPrinter;
+import io.nyala.analyzer.PrintedText;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.RowPolicy;
@@ -8,10 +8,7 @@ import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
-import io.nyala.parser.SourceToken;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The relations of pg_catalog that describe row policies. */
@@ -72,10 +69,7 @@ final class PgPolicyTables {
         return catalog.getSnapshot().findTable(policy.tableId()).orElseThrow();
     }
 
-    /**
-     * Returns condition under the current names. If renames have made that impossible without an alias of the table, returns
-     * the whole query, so that the restore of a dump fails instead of creating another policy.
-     */
+    /** Returns condition under the current names. */
     private static @Nullable String formatCondition(
             CatalogView catalog, RowPolicy policy, @Nullable ViewDefinition condition) {
         if (condition == null) {
@@ -84,14 +78,12 @@ final class PgPolicyTables {
         TableMetadata table = getTable(catalog, policy);
         ViewMetadata view = new ViewMetadata(
                 new RelationHeader(policy.id(), table.getSchemaId(), policy.name(), table.getOwnerId()), condition);
-        String query = Objects.requireNonNull(
-                CatalogRelation.of(catalog.getSnapshot(), view).formatViewQuery(catalog));
-        SourceToken token = SourceToken.listTokens(query).stream()
-                .filter(candidate -> Set.of("where", "as", "(").contains(candidate.syntax()))
-                .findFirst()
-                .orElseThrow();
-        return token.syntax().equals("where") && !ViewPrinter.isUnprintable(query)
-                ? query.substring(token.endIndex()).strip()
-                : query;
+        PrintedText printed = CatalogRelation.createPrinter(catalog, view).formatCondition();
+        if (policy.hasMissingDependency(catalog.getSnapshot())) {
+            // The name of a missing column may have resolved to another one.
+            printed = new PrintedText(printed.text(), "it uses a relation or column that has been dropped");
+        }
+        return printed.formatMarkedText("policy \"%s\" for table %s.%s"
+                .formatted(policy.name(), catalog.getSnapshot().getSchemaName(table), table.getName()));
     }
 }

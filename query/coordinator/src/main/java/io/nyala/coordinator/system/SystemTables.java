@@ -1,6 +1,6 @@
 package io.nyala.coordinator.system;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.nyala.metadata.relation.Schema;
 import io.nyala.plan.VirtualTable;
@@ -53,7 +53,9 @@ final class SystemTables {
     }
 
     static int getCatalogOid(String tableName) {
-        return requireNonNull(POSTGRES_OIDS.get(tableName));
+        return requireNonNullElseGet(
+                POSTGRES_OIDS.get(tableName),
+                () -> findRelation("pg_catalog", tableName).orElseThrow().oid());
     }
 
     static List<CatalogRelation> getRelations() {

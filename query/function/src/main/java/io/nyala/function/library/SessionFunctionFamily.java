@@ -165,12 +165,9 @@ final class SessionFunctionFamily {
 
     private static void declareConstants() {
         String absentObject = "NULL: no such object can exist.";
-        FUNCTIONS
-                .declareStable(
-                        "pg_get_expr(text, oid, bool?) text",
-                        "The first argument, since pg_catalog stores expressions as text.")
-                .markInfallible()
-                .evaluateRows(row -> row.getString(0));
+        declareDelegate(
+                "pg_get_expr(text, oid, bool?) text",
+                "The first argument, since pg_catalog stores expressions as text.");
         declareDelegate("pg_get_constraintdef(oid, bool?) text", "The definition of a primary key.");
         declareConstant("pg_get_ruledef pg_get_triggerdef(oid, bool?) text", absentObject, null);
         declareConstant("pg_get_serial_sequence(text, text) text", absentObject, null);

@@ -18,6 +18,7 @@ public sealed interface Statement {
                 List<Parameter> parameters,
                 TypeName returnType,
                 boolean isStrict,
+                boolean isQuoted,
                 String bodyText)
                 implements Routine {}
 

@@ -3,6 +3,7 @@ package io.nyala.runtime.cache;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.registry.FunctionCatalog;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.function.type.CastRules;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -25,8 +26,16 @@ public final class Cacheability {
         return !PlanTraversal.containsNode(root, node -> switch (node) {
             case PlanNode.VirtualScan _, PlanNode.TableWrite _ -> true;
             case PlanNode.Unnest unnest when unnest.calls().stream().anyMatch(Cacheability::canReadClock) -> true;
+            case PlanNode.Aggregate aggregate ->
+                aggregate.calls().stream().anyMatch(call -> hasObjectName(call.arguments()));
+            case PlanNode.Window window -> window.calls().stream().anyMatch(call -> hasObjectName(call.arguments()));
             default -> NodeExpressions.containsExpression(node, Cacheability::hasHiddenInput);
         });
+    }
+
+    /** An aggregate such as json_agg prints the current name of a regclass value. */
+    private static boolean hasObjectName(List<Expression.Column> arguments) {
+        return arguments.stream().anyMatch(argument -> CastRules.containsObjectName(argument.type()));
     }
 
     public static boolean hasHiddenInput(Expression expression) {

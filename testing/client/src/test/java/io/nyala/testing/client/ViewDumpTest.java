@@ -2,10 +2,12 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A dump restores generated views with the same rows, and no part of their text runs as a statement or a command. */
 class ViewDumpTest extends ClientTestBase {
@@ -100,6 +102,30 @@ class ViewDumpTest extends ClientTestBase {
         assertThat(runClient("", "pg_dump", "--schema=" + schemaName, "--exclude-table=" + schemaName + ".v")
                         .exitStatus())
                 .isZero();
+    }
+
+    @Test
+    void parallelRestoreKeepsRowsKeysAndGrants(@TempDir Path directory) throws Exception {
+        execute("""
+                CREATE TABLE t (id bigint PRIMARY KEY, a text, b text, c text, d text);
+                INSERT INTO t SELECT id, md5(id::text) FROM generate_series(1, 100000) id;
+                CREATE INDEX by_a ON t (a);
+                CREATE ROLLUP counted AS SELECT b, count(*) FROM t GROUP BY b;
+                CREATE MATERIALIZED VIEW m AS SELECT count(*) FROM t;
+                CREATE POLICY p ON t USING (id > 1);
+                ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+                GRANT SELECT (id, a, b, c, d) ON t TO PUBLIC""");
+        String dumpPath = directory.resolve("dump").toString();
+        assertThat(runClient("", "pg_dump", "--format=custom", "--schema=" + schemaName, "--file=" + dumpPath)
+                        .exitStatus())
+                .isZero();
+        execute("DROP SCHEMA " + schemaName + " CASCADE");
+
+        ProcessResult restore = runClient("", "pg_restore", "--jobs=4", "--dbname=nyala", dumpPath);
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(query("SELECT count(*), (TABLE m) FROM t")).containsExactly("100000|100000");
+        assertThat(query("SELECT count(attacl) FROM pg_attribute WHERE attrelid = 't'::regclass"))
+                .containsExactly("5");
     }
 
     private void restoreWithPsql(String script, List<String> expectedRows) throws Exception {

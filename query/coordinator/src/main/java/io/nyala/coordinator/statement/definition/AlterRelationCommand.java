@@ -72,6 +72,7 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                             SqlState.FEATURE_NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
                 }
                 context.addChange(new Change.RenameRelation(id, schema.id(), relation.getName()));
+                TableObjects.checkNames(context, id);
             }
             case AlterAction.SetOwner owner ->
                 context.addChange(new Change.SetOwner(

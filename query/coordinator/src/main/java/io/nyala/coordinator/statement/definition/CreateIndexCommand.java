@@ -10,7 +10,6 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.index.IndexLayout;
 import io.nyala.function.text.Utf8;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
@@ -85,14 +84,16 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
                     "index \"%s\" has only the columns (%s)"
                             .formatted(name, columns.stream().map(Column::name).collect(Collectors.joining(", "))));
         }
-        context.addChange(new Change.CreateObject(new CatalogObject(
-                context.allocateObjectId(),
-                ObjectKind.INDEX,
-                table.getId(),
-                name,
-                0,
-                columns.stream().map(Column::id).toList(),
-                IndexCatalog.DEFINITION)));
+        TableObjects.createObject(
+                context,
+                new CatalogObject(
+                        context.allocateObjectId(),
+                        ObjectKind.INDEX,
+                        table.getId(),
+                        name,
+                        0,
+                        columns.stream().map(Column::id).toList(),
+                        IndexCatalog.DEFINITION));
     }
 
     /** Shortens the prefix, so that the suffix fits an identifier. */

@@ -10,7 +10,6 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
-import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.format.Feature;
@@ -65,18 +64,20 @@ public record CreateRollupCommand(Statement.CreateRollup create) implements Comm
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a table can have at most " + MAX_ROLLUPS_PER_TABLE + " rollups");
         } else {
-            context.addChange(new Change.CreateObject(new CatalogObject(
-                    context.allocateObjectId(),
-                    ObjectKind.ROLLUP,
-                    table.getId(),
-                    name,
-                    0,
-                    view.query().dependencies().stream()
-                            .filter(dependency -> dependency.relationId() == table.getId())
-                            .findFirst()
-                            .orElseThrow()
-                            .columnIds(),
-                    query.encodeQuery())));
+            TableObjects.createObject(
+                    context,
+                    new CatalogObject(
+                            context.allocateObjectId(),
+                            ObjectKind.ROLLUP,
+                            table.getId(),
+                            name,
+                            0,
+                            view.query().dependencies().stream()
+                                    .filter(dependency -> dependency.relationId() == table.getId())
+                                    .findFirst()
+                                    .orElseThrow()
+                                    .columnIds(),
+                            query.encodeQuery()));
         }
         return CommandResult.ofTag(TAG);
     }

@@ -26,6 +26,9 @@ public record CreateTableAsCommand(Statement.CreateTableAs create) implements Co
         if (Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
             return CommandResult.ofTag("CREATE TABLE AS");
         }
+        if (!create.hasData()) {
+            context.getScopes().getVolatileValues().skipExecution();
+        }
         SnapshotScope sourceScope = context.getScope();
         AnalyzedQuery source = ComputedNumerics.removeTypeModifiers(
                 create.query(), sourceScope.analyzer().analyzeQuery(create.query()), sourceScope.columnAllocator());

@@ -11,16 +11,19 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.Comments;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /** DROP TABLE, VIEW, SCHEMA, INDEX and ROLE. */
 public record DropCommand(Statement.Drop drop) implements Command {
@@ -30,6 +33,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
         context.checkWritable(tag);
         CatalogView catalog = context.getScope().catalog();
         List<Relation> relations = new ArrayList<>();
+        List<Schema> schemas = new ArrayList<>();
         for (QualifiedName name : drop.names()) {
             switch (drop.kind()) {
                 case TABLE, VIEW, MATERIALIZED_VIEW ->
@@ -41,7 +45,7 @@ public record DropCommand(Statement.Drop drop) implements Command {
                                             name,
                                             drop.ifExists(),
                                             createAbsenceError(name, SqlState.UNDEFINED_TABLE)));
-                case SCHEMA -> dropSchema(context, name);
+                case SCHEMA -> findSchema(context, name).ifPresent(schemas::add);
                 case ROLE -> dropRole(context, name);
                 case ROLLUP -> TableObjects.dropObject(context, ObjectKind.ROLLUP, name, drop.ifExists());
                 case INDEX -> TableObjects.dropObject(context, ObjectKind.INDEX, name, drop.ifExists());
@@ -56,47 +60,65 @@ public record DropCommand(Statement.Drop drop) implements Command {
                 catalog.checkOwner(relation);
             }
         }
-        relations.forEach(relation -> dropRelation(context, relation, relations));
+        List<Change> changes = new ArrayList<>();
+        MetadataSnapshot snapshot = catalog.getSnapshot();
+        for (Relation relation : relations) {
+            snapshot = addRelationDrops(snapshot, relation, relations, changes);
+        }
+        schemas.stream()
+                .distinct()
+                .forEach(schema -> changes.add(new Change.DropSchema(schema.id(), drop.isCascade())));
+        if (!changes.isEmpty()) {
+            // Added together, so that a listed table keeps its policies for UNDROP if they read another listed one.
+            context.addChanges(changes);
+        }
+        schemas.forEach(schema -> removeComment(context, schema.id()));
         return CommandResult.ofTag(tag);
     }
 
-    /** Drops relation after those of listedRelations that depend on it, unless a cascade has dropped it already. */
-    private void dropRelation(StatementContext context, Relation relation, List<Relation> listedRelations) {
-        if (context.getScope().getSnapshot().findRelation(relation.getId()).isEmpty()) {
-            return;
+    /**
+     * Adds the drop of relation to changes, after those of the listedRelations that depend on it, unless a cascade has dropped it
+     * already. Returns snapshot with the added changes.
+     */
+    private MetadataSnapshot addRelationDrops(
+            MetadataSnapshot snapshot, Relation relation, List<Relation> listedRelations, List<Change> changes) {
+        if (snapshot.findRelation(relation.getId()).isEmpty()) {
+            return snapshot;
         }
+        MetadataSnapshot result = snapshot;
         for (Relation other : listedRelations) {
-            ViewMetadata view =
-                    MaterializedViews.findQuery(context.getScope().getSnapshot().getObjects(), other);
+            ViewMetadata view = MaterializedViews.findQuery(result.getObjects(), other);
             if (view != null
                     && view.getDefinition().dependencies().stream()
                             .anyMatch(dependency -> dependency.relationId() == relation.getId())) {
                 // A replaced view can read a materialized view of itself, so dependencies can form a cycle.
-                dropRelation(
-                        context,
+                result = addRelationDrops(
+                        result,
                         other,
                         listedRelations.stream()
                                 .filter(listed -> listed.getId() != relation.getId())
-                                .toList());
+                                .toList(),
+                        changes);
             }
         }
-        context.addChange(new Change.DropRelation(relation.getId(), drop.isCascade()));
+        if (result.findRelation(relation.getId()).isEmpty()) {
+            return result;
+        }
+        changes.add(new Change.DropRelation(relation.getId(), drop.isCascade()));
+        return result.withUncommitted(List.of(changes.getLast()));
     }
 
-    private void dropSchema(StatementContext context, QualifiedName name) {
+    private Optional<Schema> findSchema(StatementContext context, QualifiedName name) {
         CatalogView catalog = context.getScope().catalog();
-        catalog.findSchema(name.toString())
-                .ifPresentOrElse(
-                        schema -> {
-                            catalog.checkOwner(schema);
-                            context.addChange(new Change.DropSchema(schema.id(), drop.isCascade()));
-                            removeComment(context, schema.id());
-                        },
-                        () -> skipAbsent(
-                                context,
-                                name,
-                                SqlState.INVALID_SCHEMA_NAME,
-                                List.of(DefinitionKey.ofSchemaName(name.toString()))));
+        Optional<Schema> schema = catalog.findSchema(name.toString());
+        schema.ifPresentOrElse(
+                catalog::checkOwner,
+                () -> skipAbsent(
+                        context,
+                        name,
+                        SqlState.INVALID_SCHEMA_NAME,
+                        List.of(DefinitionKey.ofSchemaName(name.toString()))));
+        return schema;
     }
 
     private void dropRole(StatementContext context, QualifiedName name) {

@@ -2,7 +2,6 @@ package io.nyala.coordinator.statement.definition;
 
 import io.nyala.analyzer.Analyzer;
 import io.nyala.analyzer.context.SqlFunction;
-import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.scope.TypeResolver;
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
@@ -11,6 +10,7 @@ import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.system.CatalogRoutine;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.expression.Expression;
@@ -18,13 +18,11 @@ import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.dependency.Dependents;
 import io.nyala.metadata.format.Feature;
-import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
-import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement.Routine;
 import io.nyala.parser.ast.TypeName;
@@ -34,8 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** CREATE [OR REPLACE] FUNCTION, ALTER FUNCTION and DROP FUNCTION. */
@@ -77,6 +73,11 @@ public record FunctionCommand(Routine statement) implements Command {
                     SqlState.DUPLICATE_COLUMN, "parameter name \"" + repeatedName + "\" used more than once");
         }
         Schema schema = catalog.getCreationSchema(create.name());
+        if (CatalogRoutine.opensBlockInPsql(schema.name(), name)) {
+            throw new NyalaException(
+                    SqlState.RESERVED_NAME,
+                    "neither a function nor its schema can be named \"begin\", since psql could not restore its dump");
+        }
         SqlFunction function = context.getScope()
                 .analyzer()
                 .analyzeFunction(new SqlFunction(
@@ -86,6 +87,8 @@ public record FunctionCommand(Routine statement) implements Command {
                         resolveType(create.returnType()),
                         create.isStrict(),
                         create.bodyText(),
+                        Map.of(),
+                        create.isQuoted() ? SqlFunction.BodyForm.QUOTED : SqlFunction.BodyForm.RETURN,
                         Map.of()));
         String signature = SqlFunction.formatSignature(name, function.parameterTypes());
         if (isBuiltIn(function)) {
@@ -109,7 +112,7 @@ public record FunctionCommand(Routine statement) implements Command {
                     signature,
                     catalog.getRole().id(),
                     List.of(),
-                    function.encodeFunction())));
+                    function.encodeFunction(catalog.getSnapshot()))));
             return;
         }
         checkOwner(catalog, existing);
@@ -124,7 +127,7 @@ public record FunctionCommand(Routine statement) implements Command {
                 signature,
                 existing.ownerId(),
                 List.of(),
-                function.encodeFunction())));
+                function.encodeFunction(catalog.getSnapshot()))));
     }
 
     private static Optional<CatalogObject> findOwnFunction(
@@ -183,43 +186,15 @@ public record FunctionCommand(Routine statement) implements Command {
     }
 
     private static void dropFunction(StatementContext context, CatalogObject function) {
-        Optional<String> caller = findCaller(context.getScope().getSnapshot(), function.id());
+        Optional<String> caller = Dependents.listCallers(context.getScope().getSnapshot(), function.id()).stream()
+                .map(Dependents.Dependent::description)
+                .findFirst();
         if (caller.isPresent()) {
             throw new NyalaException(
                     SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                     "cannot drop " + function.formatName() + " because " + caller.get() + " depends on it");
         }
         context.addChange(new Change.DropObject(function.id()));
-    }
-
-    /** Returns the description of a view, policy or other function that calls functionId. */
-    private static Optional<String> findCaller(MetadataSnapshot snapshot, int functionId) {
-        Predicate<Map<String, List<Integer>>> hasCall =
-                idsByName -> idsByName.values().stream().anyMatch(ids -> ids.contains(functionId));
-        Predicate<ViewDefinition> isCaller = definition -> hasCall.test(ViewBindings.readFunctionIds(definition));
-        return Stream.of(
-                        Stream.concat(
-                                        snapshot.getRelations().stream(),
-                                        MaterializedViews.streamQueries(
-                                                snapshot.getObjects(),
-                                                id -> snapshot.findRelation(id).orElseThrow()))
-                                .map(relation -> MaterializedViews.findQuery(snapshot.getObjects(), relation))
-                                .filter(Objects::nonNull)
-                                .filter(view -> isCaller.test(view.getDefinition()))
-                                .map(view -> "view \"" + view.getName() + "\""),
-                        RowPolicy.listAllPolicies(snapshot).stream()
-                                .filter(policy -> Stream.of(policy.usingCondition(), policy.checkCondition())
-                                        .filter(Objects::nonNull)
-                                        .anyMatch(isCaller))
-                                .map(policy -> "policy \"" + policy.name() + "\""),
-                        snapshot.getObjects().getObjectsById().values().stream()
-                                .filter(object -> object.kind() == ObjectKind.FUNCTION
-                                        && object.id() != functionId
-                                        && hasCall.test(SqlFunction.decodeFunction(object)
-                                                .calledIdsByName()))
-                                .map(CatalogObject::formatName))
-                .flatMap(descriptions -> descriptions)
-                .findFirst();
     }
 
     private static boolean isBuiltIn(SqlFunction function) {

@@ -15,6 +15,7 @@ import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
 import io.nyala.metadata.format.Feature;
@@ -69,9 +70,7 @@ public final class MaterializedViewStatements {
                         Extension.VIEW_RESOLVED_QUERY, view.bindings().toBytes()));
         TableMetadata table = Definitions.createTable(
                 context, create.name(), columns, create.partitionColumns(), create.sortColumns());
-        // The commit verifies the relations and columns of the query, as it does for a view.
-        context.skipChange(
-                new Change.CreateView(table.getId(), table.getSchemaId(), table.getName(), table.getOwnerId(), query));
+        verifySources(context, table, query);
         context.addChanges(List.of(
                 new Change.CreateObject(
                         MaterializedViews.createQueryObject(context.allocateObjectId(), table.getId(), query)),
@@ -86,11 +85,17 @@ public final class MaterializedViewStatements {
         Relation view = catalog.getRelation(refresh.name());
         CatalogView.checkKind(view, Statement.ObjectKind.MATERIALIZED_VIEW);
         catalog.checkOwner(view);
-        // Makes it conflict with a concurrent refresh, whose rows may be newer.
         context.recordRead(view, true);
-        List<Change> changes =
-                List.of(new Change.DropPartitions(view.getId(), List.of()), createStateChange(view, refresh.hasData()));
+        List<Change> changes = List.of(
+                new Change.DropPartitions(view.getId(), List.of()),
+                createStateChange(view, refresh.hasData()),
+                MaterializedViews.createRefreshRecord(view));
         if (refresh.hasData()) {
+            // Release 0.5 restored such views.
+            checkTypes(
+                    context,
+                    Objects.requireNonNull(
+                            MaterializedViews.findQuery(catalog.getSnapshot().getObjects(), view)));
             addRows(context, view.getId(), changes);
         } else {
             context.addChanges(changes);
@@ -98,23 +103,52 @@ public final class MaterializedViewStatements {
         return CommandResult.ofTag(REFRESH_TAG);
     }
 
-    /** Throws if the restored table is a materialized view whose query uses something that has been dropped. */
-    static void checkRestoredTable(MetadataSnapshot snapshot, int tableId) {
-        ViewMetadata query = MaterializedViews.findQuery(
-                snapshot.getObjects(), snapshot.findTable(tableId).orElseThrow());
-        if (query != null
-                && !query.getDefinition().dependencies().stream()
+    /** Throws if the restored table is a materialized view whose query uses something that has been dropped or retyped. */
+    static void checkRestoredTable(StatementContext context, int tableId) {
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        TableMetadata table = snapshot.findTable(tableId).orElseThrow();
+        ViewMetadata query = MaterializedViews.findQuery(snapshot.getObjects(), table);
+        if (query == null) {
+            return;
+        } else if (!query.getDefinition().dependencies().stream()
                         .allMatch(dependency -> snapshot.findRelation(dependency.relationId())
-                                .filter(relation -> relation.getColumns().stream()
-                                        .map(Column::id)
-                                        .toList()
-                                        .containsAll(dependency.columnIds()))
-                                .isPresent())) {
+                                .filter(relation -> dependency.columnIds().stream()
+                                        .allMatch(id -> relation.findColumn(id).isPresent()))
+                                .isPresent())
+                || FunctionCalls.listCalledIds(query.getDefinition()).stream()
+                        .anyMatch(id -> snapshot.getObjects().findObject(id).isEmpty())) {
             throw new NyalaException(
                     SqlState.UNDEFINED_TABLE,
                     "cannot restore materialized view \"" + query.getName()
-                            + "\": a relation or column of its query has been dropped");
+                            + "\": a relation, column or function of its query has been dropped");
         }
+        checkTypes(context, query);
+        verifySources(context, table, query.getDefinition());
+    }
+
+    /** Throws if a refresh would convert the results of query, which may round them. */
+    private static void checkTypes(StatementContext context, ViewMetadata query) {
+        List<Analyzer.ViewColumnType> types = context.getScope().analyzer().deriveViewTypes(query);
+        for (int index = 0; index < query.getColumns().size(); index++) {
+            Column column = query.getColumns().get(index);
+            if (!column.type().equals(types.get(index).type())) {
+                throw new NyalaException(
+                                SqlState.FEATURE_NOT_SUPPORTED,
+                                "column \"%s\" of materialized view \"%s\" has type %s, but its query would give %s"
+                                        .formatted(
+                                                column.name(),
+                                                query.getName(),
+                                                column.type().formatDeclaration(),
+                                                types.get(index).type().formatDeclaration()))
+                        .withHint("Create the materialized view again, after dropping it if it exists.");
+            }
+        }
+    }
+
+    /** Makes the commit verify the relations, columns and functions of query, as it does for a view. */
+    private static void verifySources(StatementContext context, TableMetadata table, ViewDefinition query) {
+        context.skipChange(
+                new Change.CreateView(table.getId(), table.getSchemaId(), table.getName(), table.getOwnerId(), query));
     }
 
     private static Change createStateChange(Relation view, boolean isPopulated) {

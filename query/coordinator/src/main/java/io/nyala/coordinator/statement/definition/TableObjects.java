@@ -7,6 +7,8 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.dependency.Dependents;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
@@ -20,11 +22,47 @@ final class TableObjects {
     private TableObjects() {}
 
     static Optional<CatalogObject> findObject(MetadataSnapshot snapshot, ObjectKind kind, int schemaId, String name) {
-        return snapshot.getObjects().getObjectsById().values().stream()
-                .filter(object -> object.kind() == kind
-                        && object.name().equals(name)
-                        && getTable(snapshot, object).getSchemaId() == schemaId)
-                .findFirst();
+        return Dependents.streamTableObjects(snapshot, kind, schemaId, name).findFirst();
+    }
+
+    /** Adds a rollup or an index, whose name the commit then verifies to be free. */
+    static void createObject(StatementContext context, CatalogObject object) {
+        context.addChange(new Change.CreateObject(object));
+        verifyName(
+                context,
+                object,
+                getTable(context.getScope().getSnapshot(), object).getSchemaId());
+    }
+
+    /** Throws if tableId has entered its schema with a rollup or index whose name is taken there. */
+    static void checkNames(StatementContext context, int tableId) {
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
+            if (object.kind() == ObjectKind.ROLLUP || object.kind() == ObjectKind.INDEX) {
+                TableMetadata table = getTable(snapshot, object);
+                if (Dependents.streamTableObjects(snapshot, object.kind(), table.getSchemaId(), object.name())
+                        .anyMatch(other -> other.id() != object.id())) {
+                    throw new NyalaException(
+                                    SqlState.DUPLICATE_TABLE,
+                                    "%s already exists in schema \"%s\""
+                                            .formatted(object.formatName(), snapshot.getSchemaName(table)))
+                            .withHint("Drop that " + object.kind().getSqlName() + " first.");
+                }
+                verifyName(context, object, table.getSchemaId());
+            }
+        }
+    }
+
+    private static void verifyName(StatementContext context, CatalogObject object, int schemaId) {
+        MetadataSnapshot committedSnapshot = context.getScope().committedSnapshot();
+        if (committedSnapshot.hasFeature(Feature.DEPENDENT_KEYS)) {
+            DefinitionKey key = new DefinitionKey(
+                    DefinitionKey.Aspect.TABLE_OBJECT_NAME,
+                    schemaId,
+                    object.kind().getTag(),
+                    object.name());
+            context.getTransaction().getPendingChanges().verifyKeys(committedSnapshot, List.of(key));
+        }
     }
 
     static void dropObject(StatementContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {

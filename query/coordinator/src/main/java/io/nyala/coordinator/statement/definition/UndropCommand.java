@@ -2,12 +2,16 @@ package io.nyala.coordinator.statement.definition;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableHistory.DroppedTable;
@@ -31,8 +35,10 @@ public record UndropCommand(QualifiedName name) implements Command {
                         .orElse(table.schemaName())
                         .equals(schema.name())) {
                     context.addChange(createChange(catalog, table.header(), schema));
-                    MaterializedViewStatements.checkRestoredTable(
-                            context.getScope().getSnapshot(), table.header().id());
+                    int tableId = table.header().id();
+                    MaterializedViewStatements.checkRestoredTable(context, tableId);
+                    TableObjects.checkNames(context, tableId);
+                    checkPolicies(context, tableId);
                     return CommandResult.ofTag("UNDROP TABLE");
                 }
             }
@@ -41,6 +47,35 @@ public record UndropCommand(QualifiedName name) implements Command {
                         SqlState.UNDEFINED_TABLE,
                         "table \"" + name + "\" has not been dropped, or its retention has expired")
                 .withPosition(name.position());
+    }
+
+    /**
+     * Removes the roles that have been dropped from the policies of tableId. A policy that uses another dropped object stays, and
+     * fails its readers: refusing the table would lose its rows, and dropping the policy would reveal them.
+     */
+    private static void checkPolicies(StatementContext context, int tableId) {
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        for (RowPolicy policy : RowPolicy.listPolicies(snapshot, tableId)) {
+            List<Integer> roleIds = policy.roleIds().stream()
+                    .filter(id -> id == Role.PUBLIC_ID || snapshot.findRole(id).isPresent())
+                    .toList();
+            if (roleIds.isEmpty()) {
+                context.addChange(new Change.DropObject(policy.id()));
+                continue;
+            } else if (!roleIds.equals(policy.roleIds())) {
+                context.addChange(
+                        new Change.ReplaceObject(policy.withRoleIds(roleIds).toObject()));
+            }
+            if (policy.hasMissingDependency(snapshot)
+                    || FunctionCalls.listCalledIds(policy.toObject()).stream()
+                            .anyMatch(id -> snapshot.getObjects().findObject(id).isEmpty())) {
+                context.getSession()
+                        .sendNotice(Notice.ofWarning(
+                                SqlState.WARNING,
+                                "policy \"%s\" uses a relation, column or function that has been dropped, so the statements that it applies to fail until that table is restored, or the policy is altered or dropped"
+                                        .formatted(policy.name())));
+            }
+        }
     }
 
     private static Change createChange(CatalogView catalog, RelationHeader table, Schema schema) {

@@ -5,7 +5,9 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewDefinition.Dependency;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -42,11 +44,38 @@ final class ViewReplacement {
     /** @param changedIds the columns whose values may have another type under definition */
     private static void replaceColumns(
             StatementContext context, ViewMetadata view, ViewDefinition definition, Set<Integer> changedIds) {
+        checkNoMaterializedView(context, view, definition);
         List<ViewMetadata> dependents = changedIds.isEmpty() ? List.of() : findDependents(context, view, changedIds);
         dependents.forEach(dependent -> addDefinition(context, dependent, releaseColumns(dependent.getDefinition())));
         addDefinition(context, view, definition);
         dependents.forEach(dependent -> addDefinition(context, dependent, dependent.getDefinition()));
         dependents.forEach(dependent -> deriveTypes(context, dependent.getId()));
+    }
+
+    /** The stored columns of a materialized view cannot follow the type of a column that it uses. */
+    private static void checkNoMaterializedView(
+            StatementContext context, ViewMetadata view, ViewDefinition definition) {
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        for (Column column : view.getColumns()) {
+            if (column.type().equals(definition.columns().get(column.id() - 1).type())) {
+                continue;
+            }
+            MaterializedViews.streamQueries(
+                            snapshot.getObjects(),
+                            id -> snapshot.findRelation(id).orElseThrow())
+                    .filter(query -> query.getDefinition().dependencies().stream()
+                            .anyMatch(dependency -> dependency.relationId() == view.getId()
+                                    && dependency.columnIds().contains(column.id())))
+                    .findFirst()
+                    .ifPresent(query -> {
+                        throw new NyalaException(
+                                        SqlState.FEATURE_NOT_SUPPORTED,
+                                        "cannot change the type of column \"%s\" of view \"%s\" because materialized view \"%s\" depends on it"
+                                                .formatted(column.name(), view.getName(), query.getName()))
+                                .withHint(
+                                        "Drop the materialized view, make the change and create it again, in one transaction.");
+                    });
+        }
     }
 
     /** A whole row of view also has the columns that were appended after its dependencies had been recorded. */

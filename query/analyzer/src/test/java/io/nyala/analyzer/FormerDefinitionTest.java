@@ -1,0 +1,141 @@
+package io.nyala.analyzer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.Parameters;
+import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.SessionFunctions;
+import io.nyala.function.evaluator.ConstantFolder;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.codec.BinaryWriter;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.dependency.FunctionCalls;
+import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.state.Snapshots;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode;
+import io.nyala.vector.type.DataType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Views and functions in the formats of earlier releases keep their meaning, and are printed only with it. */
+class FormerDefinitionTest {
+    private static final int OWNER_ID = 20_000;
+    private static final int SCHEMA_ID = 20_001;
+    private static final int TABLE_ID = 20_002;
+    private static final int FUNCTION_ID = 20_003;
+    private static final int VIEW_ID = 20_004;
+    private static final List<String> SEARCH_PATH = List.of("freight");
+    private static final long NOW_MICROS = 77;
+    private static final long TOKYO_EPOCH_MICROS = -TimeUnit.HOURS.toMicros(9);
+
+    private MetadataSnapshot snapshot = Snapshots.createEmpty()
+            .withUncommitted(List.of(
+                    new Change.CreateRole(new Role(OWNER_ID, "owner", false, true, null, List.of())),
+                    new Change.CreateSchema(SCHEMA_ID, "freight", OWNER_ID),
+                    new Change.CreateTable(
+                            TABLE_ID,
+                            SCHEMA_ID,
+                            "depot",
+                            OWNER_ID,
+                            List.of(
+                                    new Column(1, "id", DataType.INTEGER, false),
+                                    new Column(2, "name", DataType.TEXT, false)),
+                            List.of())));
+
+    @Test
+    void viewWithoutBindingsUnnestsRowsIntoOneColumn() {
+        String sql =
+                "SELECT n, (stop).name FROM (SELECT array_agg(d) AS stops FROM depot d) route, unnest(stops) WITH ORDINALITY u (stop, n)";
+        ViewMetadata view = createView(new ViewDefinition(
+                sql,
+                List.of(new Column(1, "n", DataType.BIGINT, false), new Column(2, "name", DataType.TEXT, false)),
+                SEARCH_PATH,
+                List.of(new ViewDefinition.Dependency(TABLE_ID, List.of(1, 2)))));
+
+        assertThat(new Analyzer(createContext("UTC")).deriveViewTypes(view))
+                .extracting(Analyzer.ViewColumnType::type)
+                .containsExactly(DataType.BIGINT, DataType.TEXT);
+        assertThat(printView(view, "UTC").problem()).contains("release 0.2");
+    }
+
+    @Test
+    void viewKeepsTheRecordedZoneOfAFunctionWithoutForm() {
+        ViewMetadata view = createCallingView("1970-01-01", TOKYO_EPOCH_MICROS);
+
+        assertThat(evaluateView(view, "UTC")).isEqualTo(TOKYO_EPOCH_MICROS);
+        assertThat(evaluateView(view, "Asia/Tokyo")).isEqualTo(TOKYO_EPOCH_MICROS);
+        assertThat(printView(view, "Asia/Tokyo")).isEqualTo(new PrintedText("SELECT get_time()", null));
+        assertThat(printView(view, "UTC").problem()).isNotNull();
+    }
+
+    @Test
+    void viewDropsTheRecordedClockOfAFunctionWithoutForm() {
+        assertThat(evaluateView(createCallingView("now", 5), "UTC")).isEqualTo(NOW_MICROS);
+    }
+
+    /** Stores a function that returns literal, and a view that has recorded its value, as release 0.5 did. */
+    private ViewMetadata createCallingView(String literal, long recordedMicros) {
+        ByteString function = new BinaryWriter()
+                .writeFields(
+                        1, "get_time", List.of(), List.of(), DataType.TIMESTAMPTZ, false, "'" + literal + "'", Map.of())
+                .toBytes();
+        snapshot = snapshot.withUncommitted(List.of(new Change.CreateObject(new CatalogObject(
+                FUNCTION_ID, ObjectKind.FUNCTION, SCHEMA_ID, "get_time()", OWNER_ID, List.of(), function))));
+        ViewBindings bindings = ViewBindings.create(
+                snapshot,
+                List.of(),
+                _ -> true,
+                Map.of(new ViewBindings.TypedText(literal, DataType.TIMESTAMPTZ.getOid()), recordedMicros),
+                Map.of("get_time", List.of(FUNCTION_ID)));
+        ViewMetadata view = createView(new ViewDefinition(
+                "SELECT get_time()",
+                List.of(new Column(1, "get_time", DataType.TIMESTAMPTZ, false)),
+                SEARCH_PATH,
+                List.of(),
+                Extensions.EMPTY.withValue(Extension.VIEW_RESOLVED_QUERY, bindings.toBytes())));
+        assertThat(FunctionCalls.listCalledIds(view.getDefinition())).containsExactly(FUNCTION_ID);
+        return view;
+    }
+
+    private ViewMetadata createView(ViewDefinition definition) {
+        snapshot =
+                snapshot.withUncommitted(List.of(new Change.CreateView(VIEW_ID, SCHEMA_ID, "v", OWNER_ID, definition)));
+        return (ViewMetadata) snapshot.findRelation(VIEW_ID).orElseThrow();
+    }
+
+    private @Nullable Object evaluateView(ViewMetadata view, String zone) {
+        AnalysisContext context = createContext(zone);
+        PlanNode.Project root = (PlanNode.Project) new Analyzer(context).planUncheckedView(view);
+        return ConstantFolder.evaluateConstant(root.expressions().getFirst(), context.evaluationContext());
+    }
+
+    private PrintedText printView(ViewMetadata view, String zone) {
+        return new ViewPrinter(createContext(zone), _ -> true, view).formatQuery(false);
+    }
+
+    private AnalysisContext createContext(String zone) {
+        return new AnalysisContext(
+                snapshot,
+                SEARCH_PATH,
+                "owner",
+                (_, _) -> null,
+                new EvaluationContext(ZoneId.of(zone), NOW_MICROS, NOW_MICROS, SessionFunctions.UNAVAILABLE),
+                Parameters.NONE,
+                new ColumnAllocator());
+    }
+}
