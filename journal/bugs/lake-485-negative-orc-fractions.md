@@ -1,7 +1,11 @@
-# lake-485: some ORC timestamps from pyarrow do not load (open)
+# lake-485: some ORC timestamps from pyarrow did not load
 
-**Symptom.** `nyala load` fails with "Nanos field of timestamp is out of range: -500000000" for a timestamp before 1970 with a fraction. Nothing is loaded.
+**Found by** a model tester of the loader.
 
-**Cause.** pyarrow stores that fraction as a negative number. Trino's `TimestampColumnReader.decodeNanos` throws before our conversion sees the value, so a fix needs a change in that library or a column reader of our own.
+**Symptom.** `nyala load` failed with "Nanos field of timestamp is out of range: -500000000" for a timestamp before 1970 with a fraction.
 
-**Test.** `LoadJsonAndOrcTest.loadsOrcTimestampBefore1970WithAFraction`, a known failure.
+**Cause.** pyarrow stores that fraction as a negative number, which Trino's `TimestampColumnReader` refuses.
+
+**Fix.** Nyala decodes the fractions itself; see [lake-701](lake-701-orc-timestamps.md).
+
+**Test.** `LoadJsonAndOrcTest.loadsOrcTimestampBefore1970WithAFraction`, a known failure before.

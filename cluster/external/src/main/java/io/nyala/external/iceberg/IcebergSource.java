@@ -130,8 +130,13 @@ public final class IcebergSource implements TableSource {
         State state = State.readState(table);
         ColumnCoverage coverage = ColumnCoverage.parseOption(
                 definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), context.warningSink());
+        Set<String> excludedNames = coverage.findExcludedNames(
+                metadata.schema().columns().stream()
+                        .map(Types.NestedField::name)
+                        .toList(),
+                table == null ? List.of() : table.getColumns());
         List<Types.NestedField> fields = metadata.schema().columns().stream()
-                .filter(field -> !coverage.isListed(field.name()))
+                .filter(field -> !excludedNames.contains(field.name()))
                 .toList();
         List<String> names = ColumnMatcher.chooseColumnNames(
                 fields.stream().map(Types.NestedField::name).toList());

@@ -46,13 +46,16 @@ import org.roaringbitmap.RoaringBitmap;
 
 /** A tree of Parquet files with column=value directories. It reads the footers of only the files that the table lacks. */
 public final class ParquetTree implements TableSource {
-    private static final ColumnCoverage ANY_COLUMNS = new ColumnCoverage(List.of(ColumnCoverage.ALL_NAMES), _ -> {});
 
     private record FileKey(ByteString source, long sizeBytes) {}
 
     private final RefreshContext context;
     private final ExternalDefinition definition;
     private final ObjectUrl root;
+
+    /** Allows any column that the table lacks. */
+    private final ColumnCoverage coverage;
+
     private final Function<TreeDescription, Shape> inference;
     private final PartitionPath.ValueParser valueParser;
     private final Map<FileKey, ObjectInfo> objectsByKey = new LinkedHashMap<>();
@@ -69,6 +72,8 @@ public final class ParquetTree implements TableSource {
         this.inference = inference;
         this.valueParser = valueParser;
         root = definition.getLocation();
+        coverage = ColumnCoverage.parseOption(
+                ColumnCoverage.ALL_NAMES + "," + definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), _ -> {});
         for (ObjectInfo object :
                 DataObjects.listObjects(context, root, definition.isEnabled(ExternalDefinition.ALL_FILES_CURRENT))) {
             objectsByKey.put(new FileKey(encodeSource(object), object.sizeBytes()), object);
@@ -78,7 +83,7 @@ public final class ParquetTree implements TableSource {
     /** Returns those of columns that directories name, in the order of the directories. */
     public List<String> findPartitionKey(List<Column> columns) {
         List<String> names = listDirectoryNames(objectsByKey.values());
-        return ColumnMatcher.matchNames(names, columns).entrySet().stream()
+        return coverage.matchNames(names, columns).entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
                 .map(entry -> entry.getKey().name())
                 .toList();
@@ -178,7 +183,7 @@ public final class ParquetTree implements TableSource {
                 .filter(Objects::nonNull)
                 .toList();
         return readSchemas(remainingObjects).values().stream()
-                .map(schema -> ColumnMatcher.matchColumns(schema, table.getColumns(), ANY_COLUMNS)
+                .map(schema -> ColumnMatcher.matchColumns(schema, table.getColumns(), coverage)
                         .get(column))
                 .allMatch(stored -> stored == null || stored.isAlwaysNull());
     }
@@ -192,8 +197,7 @@ public final class ParquetTree implements TableSource {
     }
 
     private void warnOfIgnoredDirectories(List<String> names, List<Column> columns) {
-        ColumnCoverage coverage = ColumnCoverage.parseOption(
-                definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), context.warningSink());
+
         for (String name : names) {
             if (!coverage.isListed(name)
                     && ColumnMatcher.matchNames(List.of(name), columns).isEmpty()) {
@@ -238,7 +242,7 @@ public final class ParquetTree implements TableSource {
     private AddedFile describeFile(
             ObjectInfo object, ParquetFooter footer, WriteLayout layout, SourceStatistics statistics) {
         Map<Column, FileColumn.Supported> matches =
-                ColumnMatcher.matchColumns(footer.schema(), layout.columns(), ANY_COLUMNS);
+                ColumnMatcher.matchColumns(footer.schema(), layout.columns(), coverage);
         Map<Column, SourceStatistics.ColumnSummary> summaries = new HashMap<>();
         Map<Integer, String> names = new HashMap<>();
         matches.forEach((column, stored) -> {
@@ -271,7 +275,7 @@ public final class ParquetTree implements TableSource {
     private List<Object> parsePartitionValues(
             ObjectInfo object, WriteLayout layout, Map<Column, SourceStatistics.ColumnSummary> summaries) {
         Map<Column, Object> values = PartitionPath.parseValues(
-                PartitionPath.parseAssignments(getPathInTree(object)), layout.columns(), valueParser);
+                PartitionPath.parseAssignments(getPathInTree(object)), layout.columns(), coverage, valueParser);
         for (Column column : layout.columns()) {
             SourceStatistics.ColumnSummary summary = summaries.get(column);
             boolean isKey = layout.partitionKey().contains(column);

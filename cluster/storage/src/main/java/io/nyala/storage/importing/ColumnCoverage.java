@@ -11,7 +11,10 @@ import io.nyala.vector.type.Names;
 import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides what happens to the columns that only the input or only the table has.
  *
- * @param excludedNames the input columns that the table may lack; ALL_NAMES stands for any
+ * @param excludedNames the input columns that are not loaded; ALL_NAMES stands for any that the table lacks
  */
 public record ColumnCoverage(List<String> excludedNames, Consumer<String> warningSink) {
     /** The option of COPY and IMPORT FILES that lists excludedNames. */
@@ -34,27 +37,90 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
                 warningSink);
     }
 
-    /** Whether excludedNames lists name itself. */
+    /** Whether excludedNames lists name in any spelling, for names that cannot differ only in case. */
     public boolean isListed(String name) {
         String normalizedName = Names.normalizeName(name);
         return excludedNames.stream().map(Names::normalizeName).anyMatch(normalizedName::equals);
     }
 
+    /**
+     * Returns those of inputNames that excludedNames lists. An entry denotes the name with its exact spelling. Without one, it
+     * denotes those that equal it after normalizeName, unless a column has their exact spelling.
+     */
+    public Set<String> findExcludedNames(List<String> inputNames, Predicate<String> isColumnName) {
+        Set<String> names = new HashSet<>();
+        for (String excludedName : excludedNames) {
+            if (inputNames.contains(excludedName)) {
+                names.add(excludedName);
+            } else {
+                listOtherSpellings(excludedName, inputNames).stream()
+                        .filter(isColumnName.negate())
+                        .forEach(names::add);
+            }
+        }
+        return names;
+    }
+
+    public Set<String> findExcludedNames(List<String> inputNames, List<Column> columns) {
+        return findExcludedNames(inputNames, name -> hasColumn(columns, name));
+    }
+
+    /** Throws if an entry of excludedNames is none of inputNames, but another spelling of one that is loaded. */
+    public void checkSpellings(List<String> inputNames, List<Column> columns) {
+        for (String excludedName : excludedNames) {
+            for (String name : listOtherSpellings(excludedName, inputNames)) {
+                if (!inputNames.contains(excludedName) && !excludedNames.contains(name) && hasColumn(columns, name)) {
+                    throw new NyalaException(
+                                    SqlState.AMBIGUOUS_COLUMN,
+                                    "the excluded column \"%s\" is not in the input, but \"%s\" is, and the table has it"
+                                            .formatted(excludedName, name))
+                            .withHint("Spell it as in the input to leave it out, or do not exclude it.");
+                }
+            }
+        }
+    }
+
+    /** Like ColumnMatcher.matchNames, without the excluded names. */
+    public Map<Column, Integer> matchNames(List<String> names, List<Column> columns) {
+        return ColumnMatcher.matchNames(names, findExcludedNames(names, columns), columns);
+    }
+
     /** Throws for the first of names that is neither at one of matchedIndexes nor excluded. */
-    public void checkInputNames(List<String> names, Collection<Integer> matchedIndexes) {
+    public void checkInputNames(List<String> names, Collection<Integer> matchedIndexes, List<Column> columns) {
+        if (excludedNames.contains(ALL_NAMES)) {
+            return;
+        }
+        Set<String> skippedNames = findExcludedNames(names, columns);
         for (int index = 0; index < names.size(); index++) {
-            if (!matchedIndexes.contains(index)) {
-                checkUnmatchedName(names.get(index));
+            if (!matchedIndexes.contains(index) && !skippedNames.contains(names.get(index))) {
+                throw new NyalaException(
+                                SqlState.UNDEFINED_COLUMN,
+                                "column \"" + names.get(index) + "\" is not in the table, so its values would be lost")
+                        .withHint("Add it to the table, or leave it out with nyala load --exclude-column, or with the "
+                                + "option EXCLUDE_COLUMNS of COPY and IMPORT FILES.");
             }
         }
     }
 
     /** Like checkInputNames, for the columns of a Parquet file. */
-    public void checkSchema(FileSchema schema, Collection<? extends FileColumn> matchedColumns) {
-        for (FileColumn column : schema.columns()) {
-            if (!matchedColumns.contains(column)) {
-                checkUnmatchedName(column.name());
-            }
+    void checkSchema(FileSchema schema, Collection<Integer> matchedIndexes, List<Column> columns) {
+        checkInputNames(schema.columns().stream().map(FileColumn::name).toList(), matchedIndexes, columns);
+    }
+
+    /** Throws unless the field at a dotted path is either in the table or excluded. */
+    public void checkField(String path, boolean isInTable) {
+        if (isInTable && isListed(path)) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "field \"" + path + "\" is in the table, so it cannot be excluded")
+                    .withHint("Exclude its whole column.");
+        } else if (!isInTable && !excludedNames.contains(ALL_NAMES) && !isListed(path)) {
+            throw new NyalaException(
+                            SqlState.UNDEFINED_COLUMN,
+                            "field \"" + path + "\" is not in the table, so its values would be lost")
+                    .withHint(
+                            "Add it with ALTER TABLE ... ALTER COLUMN ... TYPE, or leave it out with nyala load --exclude-column, or with the "
+                                    + "option EXCLUDE_COLUMNS of COPY and IMPORT FILES.");
         }
     }
 
@@ -66,16 +132,9 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
             for (int fieldIndex = 0; fieldIndex < struct.fields().size(); fieldIndex++) {
                 String name = struct.fieldNames().get(fieldIndex);
                 int index = ExcludedFields.findReadingField(struct, fieldIndex, type);
+                checkField(path + "." + name, index >= 0);
                 if (index >= 0) {
                     checkFields(path + "." + name, struct.selectField(name), type.getChildType(index));
-                } else if (!isExcluded(path + "." + name)) {
-                    throw new NyalaException(
-                                    SqlState.UNDEFINED_COLUMN,
-                                    "field \"%s.%s\" is not in the table, so its values would be lost"
-                                            .formatted(path, name))
-                            .withHint(
-                                    "Add it with ALTER TABLE ... ALTER COLUMN ... TYPE, or leave it out with nyala load --exclude-column, or with the "
-                                            + "option EXCLUDE_COLUMNS of COPY and IMPORT FILES.");
                 }
             }
             type.fieldNames().stream()
@@ -93,17 +152,14 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
         }
     }
 
-    private boolean isExcluded(String name) {
-        return excludedNames.contains(ALL_NAMES) || isListed(name);
+    private static List<String> listOtherSpellings(String excludedName, List<String> inputNames) {
+        String normalizedName = Names.normalizeName(excludedName);
+        return inputNames.stream()
+                .filter(name -> Names.normalizeName(name).equals(normalizedName))
+                .toList();
     }
 
-    private void checkUnmatchedName(String name) {
-        if (!isExcluded(name)) {
-            throw new NyalaException(
-                            SqlState.UNDEFINED_COLUMN,
-                            "column \"" + name + "\" is not in the table, so its values would be lost")
-                    .withHint("Add it to the table, or leave it out with nyala load --exclude-column, or with the "
-                            + "option EXCLUDE_COLUMNS of COPY and IMPORT FILES.");
-        }
+    private static boolean hasColumn(List<Column> columns, String name) {
+        return columns.stream().anyMatch(column -> column.name().equals(name));
     }
 }

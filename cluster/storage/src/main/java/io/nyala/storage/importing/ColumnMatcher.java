@@ -30,10 +30,15 @@ public final class ColumnMatcher {
 
     /** Returns, in the order of columns, the index in names of each column that has a match. */
     public static Map<Column, Integer> matchNames(List<String> names, List<Column> columns) {
+        return matchNames(names, Set.of(), columns);
+    }
+
+    static Map<Column, Integer> matchNames(List<String> names, Set<String> skippedNames, List<Column> columns) {
         Map<Column, Integer> indexes = new HashMap<>();
-        addMatches(names, columns, UnaryOperator.identity(), indexes);
-        addMatches(names, columns, Names::normalizeName, indexes);
-        addMatches(names, columns, name -> Names.normalizeName(name).replace("_", ""), indexes);
+        addMatches(names, skippedNames, columns, UnaryOperator.identity(), indexes);
+        addMatches(names, skippedNames, columns, Names::normalizeName, indexes);
+        addMatches(
+                names, skippedNames, columns, name -> Names.normalizeName(name).replace("_", ""), indexes);
         Map<Column, Integer> orderedIndexes = new LinkedHashMap<>();
         columns.stream()
                 .filter(indexes::containsKey)
@@ -46,14 +51,14 @@ public final class ColumnMatcher {
             FileSchema schema, List<Column> columns, ColumnCoverage coverage) {
         List<String> names = schema.columns().stream().map(FileColumn::name).toList();
         Map<Column, FileColumn.Supported> matches = new LinkedHashMap<>();
-        matchNames(names, columns)
-                .forEach((column, index) ->
-                        matches.put(column, requireSupported(schema.columns().get(index))));
+        Map<Column, Integer> indexes = coverage.matchNames(names, columns);
+        indexes.forEach((column, index) ->
+                matches.put(column, requireSupported(schema.columns().get(index))));
         if (matches.isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_COLUMN, "none of its columns " + names + " is in the table");
         }
         matches.forEach((column, source) -> coverage.checkFields(column.name(), source, column.type()));
-        coverage.checkSchema(schema, new HashSet<>(matches.values()));
+        coverage.checkSchema(schema, indexes.values(), columns);
         return matches;
     }
 
@@ -104,10 +109,14 @@ public final class ColumnMatcher {
 
     /** Adds to indexes the pairs with equal keys among the names and columns that it does not have yet. */
     private static void addMatches(
-            List<String> names, List<Column> columns, UnaryOperator<String> keyFunction, Map<Column, Integer> indexes) {
+            List<String> names,
+            Set<String> skippedNames,
+            List<Column> columns,
+            UnaryOperator<String> keyFunction,
+            Map<Column, Integer> indexes) {
         Set<Integer> usedIndexes = new HashSet<>(indexes.values());
         Map<String, List<Integer>> indexesByKey = IntStream.range(0, names.size())
-                .filter(index -> !usedIndexes.contains(index))
+                .filter(index -> !usedIndexes.contains(index) && !skippedNames.contains(names.get(index)))
                 .boxed()
                 .collect(Collectors.groupingBy(index -> keyFunction.apply(names.get(index))));
         for (Column column : columns) {

@@ -92,14 +92,14 @@ public final class PartitionPath {
     /** Throws unless each directory of pathInTree names one of columns, or coverage allows it not to. */
     public static void checkNames(String pathInTree, List<Column> columns, ColumnCoverage coverage) {
         List<String> names = getNames(parseAssignments(pathInTree));
-        coverage.checkInputNames(names, ColumnMatcher.matchNames(names, columns).values());
+        coverage.checkInputNames(names, coverage.matchNames(names, columns).values(), columns);
     }
 
-    /** Returns the nullable value that assignments give to each of columns that they name. It ignores other names. */
+    /** Returns the nullable value that assignments give to each of columns that they name. It ignores other names, and those that coverage excludes. */
     public static Map<Column, Object> parseValues(
-            List<Assignment> assignments, List<Column> columns, ValueParser parser) {
+            List<Assignment> assignments, List<Column> columns, ColumnCoverage coverage, ValueParser parser) {
         Map<Column, Object> values = new HashMap<>();
-        ColumnMatcher.matchNames(getNames(assignments), columns).forEach((column, index) -> {
+        coverage.matchNames(getNames(assignments), columns).forEach((column, index) -> {
             Object value = parseValue(column, assignments.get(index).text(), parser);
             if (value == null && column.notNull()) {
                 throw ValueValidator.createNullError(column);

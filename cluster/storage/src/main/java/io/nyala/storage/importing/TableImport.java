@@ -295,8 +295,8 @@ public final class TableImport {
     private Map<Column, Object> parsePathValues(String rootPath, String path, ColumnCoverage coverage) {
         try {
             PartitionPath.checkNames(path.substring(rootPath.length()), table.getColumns(), coverage);
-            Map<Column, Object> values =
-                    PartitionPath.parseValues(PartitionPath.parseAssignments(path), table.getColumns(), parser);
+            Map<Column, Object> values = PartitionPath.parseValues(
+                    PartitionPath.parseAssignments(path), table.getColumns(), coverage, parser);
             for (Column column : values.keySet()) {
                 if (!table.getPartitionKey().contains(column)) {
                     throw new NyalaException(

@@ -14,9 +14,9 @@ class ColumnCoverageTest {
     void anUnsupportedColumnMustBeExcluded() {
         FileSchema schema =
                 new FileSchema(List.of(new FileColumn.Unsupported("shape", "of an unknown type")), 1, Map.of());
-        assertThatThrownBy(() -> ColumnCoverage.parseOption(null, _ -> {}).checkSchema(schema, List.of()))
+        assertThatThrownBy(() -> ColumnCoverage.parseOption(null, _ -> {}).checkSchema(schema, List.of(), List.of()))
                 .hasMessageContaining("\"shape\" is not in the table");
-        assertThatCode(() -> ColumnCoverage.parseOption("shape", _ -> {}).checkSchema(schema, List.of()))
+        assertThatCode(() -> ColumnCoverage.parseOption("shape", _ -> {}).checkSchema(schema, List.of(), List.of()))
                 .doesNotThrowAnyException();
     }
 }

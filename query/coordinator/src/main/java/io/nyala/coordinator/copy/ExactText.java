@@ -20,6 +20,7 @@ import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -62,6 +63,9 @@ public final class ExactText {
 
     /** The parser reads 1,5 hours as two fields. */
     private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d,\\d");
+
+    /** As an interval the parser reads it as seconds, and with a point as a date it reads a year and its day. */
+    private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?(\\d+\\.?\\d*|\\.\\d+)\\s*");
 
     private ExactText() {}
 
@@ -111,8 +115,16 @@ public final class ExactText {
                 DISTANT_DATE.matcher(text).matches() || isExactTimestamp(text, (Long) value * Interval.MICROS_PER_DAY);
             case TIMESTAMP, TIMESTAMPTZ -> isExactTimestamp(text, (Long) value);
             case TIME -> TIME_ONLY.matcher(text).matches() && hasExactSeconds(text);
-            case INTERVAL ->
-                IntervalParser.isExact(text) && !DECIMAL_COMMA.matcher(text).find();
+            case INTERVAL -> {
+                if (PLAIN_NUMBER.matcher(text).matches() && !value.equals(new Interval(0, 0, 0))) {
+                    throw new NyalaException(
+                                    SqlState.INVALID_DATETIME_FORMAT, "the number " + text.strip() + " has no unit")
+                            .withHint(
+                                    "Load it into a numeric column and convert that. --allow-rounding reads it as seconds.");
+                }
+                yield IntervalParser.isExact(text)
+                        && !DECIMAL_COMMA.matcher(text).find();
+            }
             case OID -> !text.contains("-");
             case ARRAY -> {
                 for (Object element :
@@ -145,6 +157,11 @@ public final class ExactText {
     private static boolean isExactTimestamp(String text, long utcMicros) {
         if (!FULL_YEAR.matcher(text).find()) {
             throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "date \"" + text + "\" has no four-digit year");
+        } else if (text.indexOf('.') >= 0 && PLAIN_NUMBER.matcher(text).matches()) {
+            throw new NyalaException(
+                            SqlState.INVALID_DATETIME_FORMAT,
+                            "\"" + text + "\" could be a spreadsheet's count of days, or a year and its day")
+                    .withHint("Format the column as YYYY-MM-DD, or load it into a numeric column and convert that.");
         } else if (NUMERIC_YEAR_LAST.matcher(text).find()) {
             throw new NyalaException(
                             SqlState.INVALID_DATETIME_FORMAT,

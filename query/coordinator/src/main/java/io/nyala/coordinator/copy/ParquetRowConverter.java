@@ -63,7 +63,8 @@ final class ParquetRowConverter implements AutoCloseable {
                 WriterZone zone = footer.origin().findWriterZone(source, column.type());
                 return zone == null ? source : zone.markTimestamps(source);
             });
-            Map<Column, Object> pathValues = PartitionPath.parseValues(assignments, columns, this::parsePathValue);
+            Map<Column, Object> pathValues =
+                    PartitionPath.parseValues(assignments, columns, options.coverage(), this::parsePathValue);
             options.coverage()
                     .reportMissingColumns(
                             columns, column -> matches.containsKey(column) || pathValues.containsKey(column));

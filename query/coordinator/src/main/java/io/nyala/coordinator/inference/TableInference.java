@@ -56,18 +56,29 @@ public final class TableInference {
 
     /** @param pathInTree a file's path below the root of the tree, separated by slashes */
     public void addDirectories(String pathInTree) {
-        PartitionPath.parseAssignments(pathInTree).forEach(this::addDirectory);
+        List<PartitionPath.Assignment> assignments = PartitionPath.parseAssignments(pathInTree);
+        Set<String> excludedNames = findExcludedNames(
+                assignments.stream().map(PartitionPath.Assignment::name).toList());
+        assignments.stream()
+                .filter(assignment -> !excludedNames.contains(assignment.name()))
+                .forEach(this::addDirectory);
     }
 
     /** Adds the columns of one text file, with an inference for each of fileNames. */
     public void addTextColumns(List<String> fileNames, List<TextTypeInference> inferences) {
         List<String> names = getColumnNames(fileNames);
+        Set<String> excludedNames = findExcludedNames(fileNames);
         for (int index = 0; index < names.size(); index++) {
-            if (!coverage.isListed(names.get(index))) {
+            if (!excludedNames.contains(fileNames.get(index))) {
                 columnNames.add(names.get(index));
                 getTextType(names.get(index)).mergeInference(inferences.get(index), false);
             }
         }
+    }
+
+    /** Returns those of the names of one file that the table leaves out. */
+    public Set<String> findExcludedNames(List<String> fileNames) {
+        return coverage.findExcludedNames(fileNames, columnNames::contains);
     }
 
     /** Returns nullable columns, whose ids count from 1. Those of the directories come last. */
@@ -130,20 +141,19 @@ public final class TableInference {
         checkTruncation("", assignment.name());
         String name = Names.normalizeName(assignment.name());
         String text = assignment.text();
-        if (!coverage.isListed(name)) {
-            directoryNames.add(name);
-            if (text != null && !text.equals("NULL") && !text.equals("null")) {
-                getTextType(name).addDirectoryValue(text);
-            }
+        directoryNames.add(name);
+        if (text != null && !text.equals("NULL") && !text.equals("null")) {
+            getTextType(name).addDirectoryValue(text);
         }
     }
 
     public void addParquetSchema(FileSchema schema) {
-        List<String> names =
-                getColumnNames(schema.columns().stream().map(FileColumn::name).toList());
+        List<String> fileNames = schema.columns().stream().map(FileColumn::name).toList();
+        List<String> names = getColumnNames(fileNames);
+        Set<String> excludedNames = findExcludedNames(fileNames);
         for (int index = 0; index < names.size(); index++) {
             String name = names.get(index);
-            if (!coverage.isListed(name)) {
+            if (!excludedNames.contains(fileNames.get(index))) {
                 FileColumn.Supported column;
                 try {
                     column = ColumnMatcher.requireSupported(schema.columns().get(index));

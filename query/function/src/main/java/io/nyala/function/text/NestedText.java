@@ -19,7 +19,7 @@ import tools.jackson.core.JsonToken;
 /** Parses JSON as a boxed struct, map or array. A struct field that an object lacks is NULL. */
 public final class NestedText {
     /** A json or jsonb member that is the JSON null, where a plain null is SQL NULL. To a JSON reader both are null. */
-    static final String JSON_NULL = "null\t";
+    public static final String JSON_NULL = "null\t";
 
     private final String json;
     private final JsonParser parser;

@@ -5,29 +5,30 @@ import io.nyala.cli.load.CsvRecords.Row;
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.inference.TextTypeInference;
-import io.nyala.storage.importing.ColumnCoverage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole CSV file to find the types of its columns. */
-record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference table, CsvHeaders headers) {
+record CsvInference(CsvOptions options, TableInference table, CsvHeaders headers) {
     private record ChunkResult(
             List<TextTypeInference> inferences, @Nullable RepeatedName repeatedName) {}
 
     void addFile(InputFile file) throws IOException {
         CsvLayout layout = CsvLayout.detectLayout(file, List.of(), options);
         headers.checkNames(layout);
+        Set<String> excludedNames = table.findExcludedNames(layout.names());
         AtomicReference<@Nullable RepeatedName> firstRepeatedName = new AtomicReference<>();
         List<TextTypeInference> inferences = createInferences(layout);
         try (Stream<CsvChunks.Chunk> chunks =
                 CsvChunks.streamChunks(file, Files.newInputStream(file.path()), layout.delimiter(), options)) {
-            chunks.gather(CsvChunks.parseInParallel(chunk -> inferChunk(layout, chunk)))
+            chunks.gather(CsvChunks.parseInParallel(chunk -> inferChunk(layout, excludedNames, chunk)))
                     .forEachOrdered(result -> {
                         for (int index = 0; index < inferences.size(); index++) {
                             inferences.get(index).mergeInference(result.inferences.get(index), true);
@@ -45,11 +46,11 @@ record CsvInference(CsvOptions options, ColumnCoverage coverage, TableInference 
                 .toList();
     }
 
-    private ChunkResult inferChunk(CsvLayout layout, CsvChunks.Chunk chunk) {
+    private ChunkResult inferChunk(CsvLayout layout, Set<String> excludedNames, CsvChunks.Chunk chunk) {
         List<String> names = layout.names();
         List<TextTypeInference> inferences = createInferences(layout);
         int[] fieldIndexes = IntStream.range(0, names.size())
-                .filter(index -> !coverage.isListed(names.get(index)))
+                .filter(index -> !excludedNames.contains(names.get(index)))
                 .toArray();
         RepeatedName repeatedName = null;
         try (CsvRecords records = new CsvRecords(chunk, layout.delimiter(), options.getQuote())) {

@@ -113,21 +113,26 @@ final class CsvOptions {
         return Objects.requireNonNullElse(encoding, StandardCharsets.UTF_8);
     }
 
-    /**
-     * Refuses a number such as 25.000 where its point may well separate thousands: if type has no fraction, or if it has
-     * fewer than three fractional digits and the file has the separator of the regions with a decimal comma.
-     */
-    void checkDecimalPoint(DataType type, String text, boolean hasSemicolons) {
-        if (text.length() > 4
+    /** Refuses a number such as 25.000 if type has no fraction, since its point may well separate thousands. */
+    void checkDecimalPoint(DataType type, String text) {
+        if ((type.kind().isInteger() || (type.isFixedNumeric() && type.scale() < 1)) && isAmbiguousNumber(text)) {
+            throw createDecimalPointError(text);
+        }
+    }
+
+    /** Whether text has a point that could separate thousands, and no option says what it means. */
+    boolean isAmbiguousNumber(String text) {
+        return text.length() > 4
                 && text.charAt(text.length() - 4) == '.'
                 && !hasDecimalComma
                 && !hasDecimalPoint
-                && (type.kind().isInteger() || (type.isFixedNumeric() && type.scale() < (hasSemicolons ? 3 : 1)))
-                && AMBIGUOUS_NUMBER.matcher(text).matches()) {
-            throw new NyalaException(
-                            SqlState.INVALID_TEXT_REPRESENTATION,
-                            "the point in \"" + text + "\" could separate thousands or decimals")
-                    .withHint("Use --decimal-comma if it separates thousands, and otherwise --decimal-point.");
-        }
+                && AMBIGUOUS_NUMBER.matcher(text).matches();
+    }
+
+    static NyalaException createDecimalPointError(String text) {
+        return new NyalaException(
+                        SqlState.INVALID_TEXT_REPRESENTATION,
+                        "the point in \"" + text + "\" could separate thousands or decimals")
+                .withHint("Use --decimal-comma if it separates thousands, and otherwise --decimal-point.");
     }
 }

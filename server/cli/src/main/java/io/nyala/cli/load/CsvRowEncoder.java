@@ -6,15 +6,19 @@ import io.nyala.common.SqlState;
 import io.nyala.coordinator.format.OutputBuffer;
 import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.column.Column;
-import io.nyala.storage.importing.ColumnMatcher;
+import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
 final class CsvRowEncoder {
+    /** Base64 or hexadecimal digits. Other text is in PostgreSQL's escape format. */
+    private static final Pattern ENCODED_BYTES = Pattern.compile("[-+/\\w\\r\\n]+={0,2}\\s*");
+
     private static final String QUOTED_NULL_HINT = "Use --quoted-null TEXT or --quoted-null NULL.";
 
     /**
@@ -31,6 +35,9 @@ final class CsvRowEncoder {
     private final CsvLayout layout;
     private final CsvOptions options;
     private final TextNotation notation;
+    private final JsonValueFormatter nestedFormatter;
+    private final DecimalPointEvidence decimalPoints;
+    private final boolean allowsRounding;
     private final List<Source> sources = new ArrayList<>();
     private final boolean hasTypedField;
     private volatile boolean hasQuotedNull;
@@ -41,8 +48,10 @@ final class CsvRowEncoder {
         this.layout = layout;
         this.options = options;
         notation = options.getNotation();
-        Map<Column, Integer> indexes = ColumnMatcher.matchNames(layout.names(), table.columns());
-        table.coverage().checkInputNames(layout.names(), indexes.values());
+        nestedFormatter = new JsonValueFormatter(options, table.coverage());
+        decimalPoints = new DecimalPointEvidence(options, layout.delimiter());
+        allowsRounding = table.allowsRounding();
+        Map<Column, Integer> indexes = table.matchNames(layout.names());
         for (Column column : table.columns()) {
             TypeKind kind = column.type().kind();
             sources.add(new Source(
@@ -72,6 +81,11 @@ final class CsvRowEncoder {
         text.getArray()[text.getLength() - 1] = '\n';
     }
 
+    /** Throws for what only all rows of the file show. */
+    void finishFile() {
+        decimalPoints.checkColumns();
+    }
+
     /** Returns null for NULL. */
     private @Nullable String readField(Row row, Source source) {
         String field = row.fields()[source.fieldIndex];
@@ -90,8 +104,8 @@ final class CsvRowEncoder {
                 throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "\\N could be NULL, as Hive writes it, or text")
                         .withHint("Use --null '\\N' or --keep-backslash-n.");
             }
-            options.checkDecimalPoint(source.column.type(), text, layout.delimiter() == ';');
-            return notation.normalizeValue(source.column.type(), text);
+            decimalPoints.addField(source.column, text, row.lineNumber());
+            return formatValue(source.column, text);
         } else if (isQuoted && source.isText) {
             return isQuotedMarkerNull(row, text) ? null : text;
         } else if (!isQuoted && !hasUnquotedNull) {
@@ -99,6 +113,20 @@ final class CsvRowEncoder {
             checkNullNotation();
         }
         return null;
+    }
+
+    private String formatValue(Column column, String text) {
+        DataType type = column.type();
+        if (type.isNested()) {
+            return nestedFormatter.formatNestedText(column.name(), type, text);
+        } else if (type.kind() == TypeKind.ARRAY) {
+            return nestedFormatter.formatArrayText(type, text);
+        } else if (type.kind() == TypeKind.BYTEA
+                && !allowsRounding
+                && ENCODED_BYTES.matcher(text).matches()) {
+            throw JsonValueFormatter.createBinaryError();
+        }
+        return notation.normalizeValue(type, text);
     }
 
     /**

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
 
 /**
@@ -33,7 +34,7 @@ final class CsvUpload {
     /** The record at rowIndex of a chunk starts in fileLine, and each following one in the next line. */
     private record LineRun(InputFile file, int rowIndex, long fileLine) {}
 
-    private record EncodedChunk(OutputBuffer text, int rowCount, List<LineRun> lineRuns) {}
+    private record EncodedChunk(OpenFile source, OutputBuffer text, int rowCount, List<LineRun> lineRuns) {}
 
     private final TargetTable table;
     private final CsvOptions options;
@@ -43,6 +44,7 @@ final class CsvUpload {
     private final NavigableMap<Long, LineRun> lineRuns = new TreeMap<>();
 
     private long nextCopyLine = 1;
+    private @Nullable OpenFile currentSource;
 
     CsvUpload(TargetTable table, CsvOptions options, ProgressBar progress) {
         this.table = table;
@@ -54,13 +56,13 @@ final class CsvUpload {
     long sendFiles(Connection connection, List<InputFile> files) throws IOException, SQLException {
         String sql = "COPY %s FROM STDIN (ALLOW_ROUNDING %b)".formatted(table.sqlName(), table.allowsRounding());
         try {
-            return CopyStream.copyData(
-                    connection,
-                    sql,
-                    output -> files.stream()
-                            .flatMap(this::streamTasks)
-                            .gather(CsvChunks.parseInParallel(this::encodeChunk))
-                            .forEachOrdered(chunk -> sendChunk(chunk, output)));
+            return CopyStream.copyData(connection, sql, output -> {
+                files.stream()
+                        .flatMap(this::streamTasks)
+                        .gather(CsvChunks.parseInParallel(this::encodeChunk))
+                        .forEachOrdered(chunk -> sendChunk(chunk, output));
+                finishFile();
+            });
         } catch (PSQLException e) {
             throw translateError(CopyStream.unwrapServerError(e));
         }
@@ -112,10 +114,25 @@ final class CsvUpload {
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(source.file.name(), e);
         }
-        return new EncodedChunk(text, rowCount, runs);
+        return new EncodedChunk(source, text, rowCount, runs);
+    }
+
+    private void finishFile() {
+        OpenFile source = currentSource;
+        if (source != null) {
+            try {
+                source.encoder.finishFile();
+            } catch (NyalaException e) {
+                throw StorageErrors.addFileName(source.file.name(), e);
+            }
+        }
     }
 
     private void sendChunk(EncodedChunk chunk, OutputStream output) {
+        if (currentSource == null || !currentSource.encoder.equals(chunk.source.encoder)) {
+            finishFile();
+            currentSource = chunk.source;
+        }
         chunk.lineRuns.forEach(run -> lineRuns.put(nextCopyLine + run.rowIndex, run));
         nextCopyLine += chunk.rowCount;
         try {

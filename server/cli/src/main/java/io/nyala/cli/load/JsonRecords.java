@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.inference.TextTypeInference;
+import io.nyala.function.text.NestedText;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,6 +31,14 @@ final class JsonRecords {
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
             .build();
 
+    /** The members of a map or of a json value may repeat a key. */
+    private static final JsonMapper MEMBER_MAPPER = MAPPER.rebuild()
+            .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+
+    /** @param name empty for the element of an array */
+    record Member(String name, Value value) {}
+
     /** @param text that of a string, or else the value as JSON */
     record Value(JsonToken firstToken, String text) {
         boolean isNull() {
@@ -44,15 +53,38 @@ final class JsonRecords {
             return firstToken == JsonToken.VALUE_STRING ? MAPPER.writeValueAsString(text) : text;
         }
 
-        List<Value> listElements() {
-            List<Value> elements = new ArrayList<>();
-            try (JsonParser parser = MAPPER.createParser(text)) {
+        /** Returns the members of this object or array. Their texts are parts of this one. */
+        List<Member> listMembers() {
+            List<Member> members = new ArrayList<>();
+            try (JsonParser parser = MEMBER_MAPPER.createParser(text)) {
                 parser.nextToken();
-                while (parser.nextToken() != JsonToken.END_ARRAY) {
-                    elements.add(readValue(parser));
+                for (JsonToken token = parser.nextValue(); !token.isStructEnd(); token = parser.nextValue()) {
+                    String name = firstToken == JsonToken.START_OBJECT ? parser.currentName() : "";
+                    int start = (int) parser.currentTokenLocation().getCharOffset();
+                    String memberText;
+                    if (token.isStructStart()) {
+                        memberText = text.substring(
+                                start,
+                                (int) parser.skipChildren()
+                                                .currentTokenLocation()
+                                                .getCharOffset()
+                                        + 1);
+                    } else {
+                        memberText = text.startsWith(NestedText.JSON_NULL, start)
+                                ? NestedText.JSON_NULL
+                                : parser.getString();
+                    }
+                    members.add(new Member(name, new Value(token, memberText)));
                 }
+                if (parser.nextToken() != null) {
+                    throw new NyalaException(
+                            SqlState.INVALID_TEXT_REPRESENTATION, "invalid JSON: it is not a single value");
+                }
+            } catch (JacksonException e) {
+                throw new NyalaException(
+                        SqlState.INVALID_TEXT_REPRESENTATION, "invalid JSON: " + e.getOriginalMessage(), e);
             }
-            return elements;
+            return members;
         }
     }
 

@@ -2,12 +2,9 @@ package io.nyala.cli.load;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.inference.TextNotation;
 import io.nyala.metadata.column.Column;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnMatcher;
-import io.nyala.vector.type.DataType;
-import io.nyala.vector.type.TypeKind;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -26,10 +23,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.regex.MatchResult;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
-import tools.jackson.core.JsonToken;
 
 /** Sends JSON files as the text of one COPY, with one line per record. Confined to one thread. */
 final class JsonUpload {
@@ -39,6 +33,7 @@ final class JsonUpload {
     private final TargetTable table;
     private final CsvOptions options;
     private final ProgressBar progress;
+    private final JsonValueFormatter formatter;
     private final NavigableMap<Long, InputFile> filesByFirstLine = new TreeMap<>();
     private final Map<List<String>, int[]> valueIndexesByNames = new HashMap<>();
     private final Set<Column> filledColumns = new HashSet<>();
@@ -49,6 +44,7 @@ final class JsonUpload {
         this.table = table;
         this.options = options;
         this.progress = progress;
+        formatter = new JsonValueFormatter(options, table.coverage());
     }
 
     /** Returns the number of rows. */
@@ -108,7 +104,9 @@ final class JsonUpload {
             String directoryText = directoryTexts.isEmpty() ? null : (String) directoryTexts.get(column);
             String text;
             try {
-                text = index < 0 ? directoryText : formatField(column.type(), values.get(index));
+                text = index < 0
+                        ? directoryText
+                        : formatter.formatField(column.name(), column.type(), values.get(index));
                 if (!directoryTexts.isEmpty() && directoryTexts.containsKey(column)) {
                     TargetTable.checkDirectoryValue(column.type(), directoryText, text);
                 }
@@ -132,8 +130,7 @@ final class JsonUpload {
             valueIndexesByNames.clear();
         }
         return valueIndexesByNames.computeIfAbsent(names, _ -> {
-            Map<Column, Integer> matches = ColumnMatcher.matchNames(names, table.columns());
-            table.coverage().checkInputNames(names, matches.values());
+            Map<Column, Integer> matches = table.matchNames(names);
             filledColumns.addAll(matches.keySet());
             // An upsert must not take a key that only some records omit for NULL.
             table.inputColumnLists()
@@ -144,51 +141,5 @@ final class JsonUpload {
                     .mapToInt(column -> matches.getOrDefault(column, -1))
                     .toArray();
         });
-    }
-
-    private @Nullable String formatField(DataType type, JsonRecords.Value value) {
-        return value.isMissing(options) ? null : formatValue(type, value);
-    }
-
-    /** Returns the input text of type for a value that is not null. */
-    private String formatValue(DataType type, JsonRecords.Value value) {
-        if (type.isNested() || type.kind().isJson()) {
-            return value.toJson();
-        } else if (type.kind() == TypeKind.ARRAY && value.firstToken() == JsonToken.START_ARRAY) {
-            return value.listElements().stream()
-                    .map(element -> element.isNull()
-                            ? "NULL"
-                            : '"'
-                                    + formatValue(type.getElementType(), element)
-                                            .replace("\\", "\\\\")
-                                            .replace("\"", "\\\"")
-                                    + '"')
-                    .collect(Collectors.joining(",", "{", "}"));
-        } else if (value.firstToken().isNumeric()) {
-            checkNumber(type, value.text());
-            return TextNotation.DEFAULT.normalizeValue(type, value.text());
-        } else if (type.kind() == TypeKind.BYTEA
-                && !value.text().isEmpty()
-                && !value.text().startsWith("\\x")) {
-            throw new NyalaException(
-                            SqlState.INVALID_TEXT_REPRESENTATION,
-                            "a string that does not start with \\x could be Base64 or text")
-                    .withHint("Load it into a text column, and convert that with decode or convert_to.");
-        }
-        options.checkDecimalPoint(type, value.text(), false);
-        return options.getNotation().normalizeValue(type, value.text());
-    }
-
-    private static void checkNumber(DataType type, String text) {
-        if (type.kind() == TypeKind.INTERVAL
-                || type.kind() == TypeKind.TIMESTAMP
-                || type.kind() == TypeKind.TIMESTAMPTZ) {
-            throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "the number " + text + " has no unit")
-                    .withHint(
-                            "Load it into a numeric column and convert that, or with pandas write date_format='iso'.");
-        } else if (text.equals("NaN") && !type.kind().isFloatingPoint()) {
-            throw new NyalaException(SqlState.INVALID_TEXT_REPRESENTATION, "the number NaN is no value of type " + type)
-                    .withHint("Use --null NaN if it marks a missing value.");
-        }
     }
 }

@@ -80,7 +80,7 @@ public final class LoadCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "COLUMN",
             description =
-                    "A column of the files that the table lacks, or that --create leaves out. * allows any that it lacks.")
+                    "A column of the files that is not loaded, and that --create leaves out. * allows any that the table lacks.")
     private List<String> excludedNames = List.of();
 
     @Option(
@@ -163,6 +163,7 @@ public final class LoadCommand implements Callable<Integer> {
                     coverage,
                     allowsRounding);
             long rowCount = sendFiles(connection, table, files, errorOutput);
+            table.checkExcludedNames();
             for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
                 warnings.printWarning(String.valueOf(notice.getMessage()));
             }
@@ -238,7 +239,7 @@ public final class LoadCommand implements Callable<Integer> {
                 if (file.format() == InputFile.Format.JSON) {
                     JsonRecords.inferColumns(file, csvOptions, inference, coverage.warningSink());
                 } else if (schema == null) {
-                    new CsvInference(csvOptions, coverage, inference, headers).addFile(file);
+                    new CsvInference(csvOptions, inference, headers).addFile(file);
                 } else {
                     inference.addParquetSchema(schema);
                     headers.addParquetSchema(schema);

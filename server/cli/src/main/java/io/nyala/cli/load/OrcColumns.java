@@ -8,9 +8,9 @@ import io.nyala.parquet.read.InexactValueException;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
 import io.trino.orc.OrcColumn;
+import io.trino.orc.metadata.OrcColumnId;
 import io.trino.orc.metadata.OrcType;
 import io.trino.spi.block.Block;
-import io.trino.spi.block.SqlMap;
 import io.trino.spi.block.SqlRow;
 import io.trino.spi.type.ArrayType;
 import io.trino.spi.type.BigintType;
@@ -19,21 +19,21 @@ import io.trino.spi.type.DateType;
 import io.trino.spi.type.DecimalType;
 import io.trino.spi.type.Decimals;
 import io.trino.spi.type.DoubleType;
-import io.trino.spi.type.LongTimestamp;
-import io.trino.spi.type.LongTimestampWithTimeZone;
-import io.trino.spi.type.MapType;
 import io.trino.spi.type.RealType;
 import io.trino.spi.type.RowType;
-import io.trino.spi.type.TimestampType;
-import io.trino.spi.type.TimestampWithTimeZoneType;
 import io.trino.spi.type.TinyintType;
 import io.trino.spi.type.Type;
-import io.trino.spi.type.TypeOperators;
 import io.trino.spi.type.VarbinaryType;
 import io.trino.spi.type.VarcharType;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,16 +42,32 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasHybridCalendar whether the writer counted days and zone offsets as java.util does
  */
-record OrcColumns(boolean hasHybridCalendar, boolean allowsRounding) {
-    private static final int PICOS_PER_MICRO = 1_000_000;
+record OrcColumns(OrcSecondaryStreams streams, int writerId, boolean hasHybridCalendar, boolean allowsRounding) {
+    static final int JAVA_WRITER_ID = 0;
+
+    private static final Pattern PADDING = Pattern.compile("(?<! ) +\\z");
+
+    /** Presto and Trino. */
+    private static final Set<Integer> TRINO_WRITER_IDS = Set.of(2, 4);
+
+    private static final LocalDateTime ORC_EPOCH = LocalDateTime.of(2015, 1, 1, 0, 0);
+    private static final int NANOS_PER_MICRO = 1000;
+    private static final int NANOS_PER_MILLI = 1_000_000;
+    private static final int MICROS_PER_SECOND = 1_000_000;
+
+    /** The scale of a decimal from Hive 0.11 or 0.12, which declared none. */
+    private static final int DEFAULT_SCALE = 18;
+
+    /** No stream has this column id. */
+    private static final OrcColumnId MAP_ENTRY_ID = new OrcColumnId(Integer.MAX_VALUE);
 
     @FunctionalInterface
     private interface ValueReader {
         Object readValue(Block block, int position);
     }
 
-    /** @param readType the type in which the library is asked for the column */
-    record Conversion(Type readType, DataType type, ValueReader reader) {
+    /** The library is asked for readColumn as readType. Each value that is not NULL must be read once, in order. */
+    record Conversion(OrcColumn readColumn, Type readType, DataType type, ValueReader reader) {
         @Nullable
         Object readValue(Block block, int position) {
             return block.isNull(position) ? null : reader.readValue(block, position);
@@ -68,51 +84,41 @@ record OrcColumns(boolean hasHybridCalendar, boolean allowsRounding) {
         List<Conversion> children =
                 column.getNestedColumns().stream().map(this::createConversion).toList();
         return switch (orcType.getOrcTypeKind()) {
-            case BOOLEAN -> new Conversion(BooleanType.BOOLEAN, DataType.BOOLEAN, BooleanType.BOOLEAN::getBoolean);
-            case BYTE -> new Conversion(TinyintType.TINYINT, DataType.SMALLINT, TinyintType.TINYINT::getLong);
-            case SHORT -> new Conversion(BigintType.BIGINT, DataType.SMALLINT, BigintType.BIGINT::getLong);
-            case INT -> new Conversion(BigintType.BIGINT, DataType.INTEGER, BigintType.BIGINT::getLong);
+            case BOOLEAN ->
+                new Conversion(column, BooleanType.BOOLEAN, DataType.BOOLEAN, BooleanType.BOOLEAN::getBoolean);
+            case BYTE -> new Conversion(column, TinyintType.TINYINT, DataType.SMALLINT, TinyintType.TINYINT::getLong);
+            case SHORT -> new Conversion(column, BigintType.BIGINT, DataType.SMALLINT, BigintType.BIGINT::getLong);
+            case INT -> new Conversion(column, BigintType.BIGINT, DataType.INTEGER, BigintType.BIGINT::getLong);
             case LONG ->
                 new Conversion(
+                        column,
                         BigintType.BIGINT,
                         sparkType.equals("timestamp_ntz") ? DataType.TIMESTAMP : DataType.BIGINT,
                         BigintType.BIGINT::getLong);
             case FLOAT ->
-                new Conversion(RealType.REAL, DataType.REAL, (block, position) ->
+                new Conversion(column, RealType.REAL, DataType.REAL, (block, position) ->
                         (double) RealType.REAL.getFloat(block, position));
-            case DOUBLE -> new Conversion(DoubleType.DOUBLE, DataType.DOUBLE, DoubleType.DOUBLE::getDouble);
-            case STRING, VARCHAR, CHAR -> new Conversion(VarcharType.VARCHAR, DataType.TEXT, OrcColumns::readText);
-            case BINARY -> new Conversion(VarbinaryType.VARBINARY, DataType.BYTEA, OrcColumns::readBytes);
+            case DOUBLE -> new Conversion(column, DoubleType.DOUBLE, DataType.DOUBLE, DoubleType.DOUBLE::getDouble);
+            case STRING, VARCHAR -> new Conversion(column, VarcharType.VARCHAR, DataType.TEXT, OrcColumns::readText);
+            case CHAR ->
+                new Conversion(
+                        column,
+                        VarcharType.VARCHAR,
+                        DataType.TEXT,
+                        (block, position) ->
+                                PADDING.matcher(readText(block, position)).replaceFirst(""));
+            case BINARY -> new Conversion(column, VarbinaryType.VARBINARY, DataType.BYTEA, OrcColumns::readBytes);
             case DATE ->
-                new Conversion(DateType.DATE, DataType.DATE, (block, position) -> {
+                new Conversion(column, DateType.DATE, DataType.DATE, (block, position) -> {
                     long day = DateType.DATE.getLong(block, position);
                     return hasHybridCalendar ? HybridCalendar.rebaseDate(day, !allowsRounding) : day;
                 });
-            case DECIMAL -> {
-                // Hive 0.11 stored no precision.
-                DecimalType type = DecimalType.createDecimalType(
-                        orcType.getPrecision().orElse(38), orcType.getScale().orElse(18));
-                yield new Conversion(
-                        type,
-                        DataType.ofNumeric(type.getPrecision(), type.getScale()),
-                        (block, position) -> Decimals.readBigDecimal(type, block, position));
-            }
-            case TIMESTAMP ->
-                new Conversion(TimestampType.TIMESTAMP_NANOS, DataType.TIMESTAMP, (block, position) -> {
-                    LongTimestamp value = (LongTimestamp) TimestampType.TIMESTAMP_NANOS.getObject(block, position);
-                    return convertTimestamp(value.getEpochMicros(), value.getPicosOfMicro());
-                });
-            case TIMESTAMP_INSTANT ->
-                new Conversion(
-                        TimestampWithTimeZoneType.TIMESTAMP_TZ_NANOS, DataType.TIMESTAMPTZ, (block, position) -> {
-                            var value = (LongTimestampWithTimeZone)
-                                    TimestampWithTimeZoneType.TIMESTAMP_TZ_NANOS.getObject(block, position);
-                            return convertTimestamp(
-                                    Math.multiplyExact(value.getEpochMillis(), 1000), value.getPicosOfMilli());
-                        });
-            case LIST -> convertList(children.getFirst());
-            case MAP -> convertMap(children.getFirst(), children.getLast());
-            case STRUCT -> convertStruct(orcType.getFieldNames(), children);
+            case DECIMAL -> convertDecimal(column);
+            case TIMESTAMP -> convertTimestamp(column, DataType.TIMESTAMP);
+            case TIMESTAMP_INSTANT -> convertTimestamp(column, DataType.TIMESTAMPTZ);
+            case LIST -> convertList(column, children.getFirst());
+            case MAP -> convertMap(column, children);
+            case STRUCT -> convertStruct(column, column.getColumnId(), orcType.getFieldNames(), children);
             default ->
                 throw new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED,
@@ -120,45 +126,115 @@ record OrcColumns(boolean hasHybridCalendar, boolean allowsRounding) {
         };
     }
 
-    private long convertTimestamp(long micros, int picos) {
-        if (picos % PICOS_PER_MICRO != 0 && !allowsRounding) {
+    private Conversion convertDecimal(OrcColumn column) {
+        int precision = column.getColumnType().getPrecision().orElseThrow();
+        DecimalType type = precision == 0
+                ? DecimalType.createDecimalType(DataType.MAX_PRECISION, DEFAULT_SCALE)
+                : DecimalType.createDecimalType(
+                        precision, column.getColumnType().getScale().orElseThrow());
+        boolean checksScale = precision == 0 && !allowsRounding;
+        if (checksScale) {
+            streams.addColumn(column);
+        }
+        return new Conversion(
+                column, type, DataType.ofNumeric(type.getPrecision(), type.getScale()), (block, position) -> {
+                    if (checksScale && streams.readNextEntry(column) > DEFAULT_SCALE) {
+                        throw new InexactValueException("a decimal without a declared scale has more than "
+                                + DEFAULT_SCALE + " fractional digits");
+                    }
+                    return Decimals.readBigDecimal(type, block, position);
+                });
+    }
+
+    /** The library reads only the seconds, since it has its own zone rules, and decodes the fractions of only its own writer. */
+    private Conversion convertTimestamp(OrcColumn column, DataType type) {
+        streams.addColumn(column);
+        return new Conversion(
+                replaceKind(column, column.getColumnId(), OrcType.OrcTypeKind.LONG, List.of()),
+                BigintType.BIGINT,
+                type,
+                (block, position) -> decodeTimestamp(
+                        BigintType.BIGINT.getLong(block, position),
+                        streams.readNextEntry(column),
+                        type.equals(DataType.TIMESTAMP)));
+    }
+
+    /** @param encodedNanos its lowest 3 bits count the omitted trailing zeros, less one. pyarrow writes a negative fraction before 1970 */
+    private long decodeTimestamp(long storedSeconds, long encodedNanos, boolean isLocalTime) {
+        int zeroCount = (int) (encodedNanos & 7);
+        long nanos = Math.multiplyExact(encodedNanos >> 3, Math.powExact(10L, zeroCount == 0 ? 0 : zeroCount + 1));
+        if (nanos <= -1_000_000_000 || nanos >= 1_000_000_000) {
+            throw new NyalaException(
+                    SqlState.DATETIME_FIELD_OVERFLOW, "a timestamp has a fraction of " + nanos + " nanoseconds");
+        } else if (nanos % NANOS_PER_MICRO != 0 && !allowsRounding) {
             throw new InexactValueException("a value has nanoseconds, and SQL types hold only microseconds");
         }
+        long seconds = Math.addExact(
+                storedSeconds,
+                ORC_EPOCH
+                        .atZone(isLocalTime ? streams.getWriterZone() : ZoneOffset.UTC)
+                        .toEpochSecond());
+        // A writer divides its milliseconds, or Trino its microseconds, with rounding toward zero.
+        if (seconds < 0 && nanos >= (TRINO_WRITER_IDS.contains(writerId) ? NANOS_PER_MICRO : NANOS_PER_MILLI)) {
+            seconds--;
+        }
+        long micros =
+                Math.addExact(Math.multiplyExact(seconds, MICROS_PER_SECOND), Math.floorDiv(nanos, NANOS_PER_MICRO));
+        long offsetSeconds = isLocalTime
+                ? streams.getOffsetSeconds(Math.floorDiv(micros, MICROS_PER_SECOND), writerId == JAVA_WRITER_ID)
+                : 0;
+        return rebaseTimestamp(Math.addExact(micros, offsetSeconds * MICROS_PER_SECOND));
+    }
+
+    private long rebaseTimestamp(long micros) {
         if (!hasHybridCalendar || micros >= HybridCalendar.FIRST_COMMON_MICROS) {
-            return micros + picos / PICOS_PER_MICRO;
+            return micros;
         } else if (!allowsRounding) {
             throw new InexactValueException(
                     "a timestamp before 1900-01-02 may be off by the local mean time of its writer's zone");
         }
         long day = HybridCalendar.rebaseDate(Math.floorDiv(micros, Interval.MICROS_PER_DAY), false);
-        return day * Interval.MICROS_PER_DAY + Math.floorMod(micros, Interval.MICROS_PER_DAY) + picos / PICOS_PER_MICRO;
+        return day * Interval.MICROS_PER_DAY + Math.floorMod(micros, Interval.MICROS_PER_DAY);
     }
 
-    private static Conversion convertList(Conversion element) {
+    private static Conversion convertList(OrcColumn column, Conversion element) {
         ArrayType type = new ArrayType(element.readType);
-        return new Conversion(type, DataType.ofArray(element.type), (block, position) -> {
-            Block elements = type.getObject(block, position);
-            return createList(elements.getPositionCount(), index -> element.readValue(elements, index));
-        });
+        return new Conversion(
+                replaceKind(column, column.getColumnId(), OrcType.OrcTypeKind.LIST, List.of(element)),
+                type,
+                DataType.ofArray(element.type),
+                (block, position) -> {
+                    Block elements = type.getObject(block, position);
+                    return createList(elements.getPositionCount(), index -> element.readValue(elements, index));
+                });
     }
 
-    private static Conversion convertMap(Conversion key, Conversion value) {
-        MapType type = new MapType(key.readType, value.readType, new TypeOperators());
-        return new Conversion(type, DataType.ofMap(key.type, value.type), (block, position) -> {
-            SqlMap map = type.getObject(block, position);
-            return createList(
-                    map.getSize(),
-                    index -> Arrays.asList(
-                            key.readValue(map.getRawKeyBlock(), map.getRawOffset() + index),
-                            value.readValue(map.getRawValueBlock(), map.getRawOffset() + index)));
-        });
+    /** A map has the streams of a list of entries, and is read as one, since the library drops the entries with a NULL key. */
+    private static Conversion convertMap(OrcColumn column, List<Conversion> sides) {
+        Conversion entries = convertList(column, convertStruct(column, MAP_ENTRY_ID, List.of("key", "value"), sides));
+        if (!sides.getFirst().type.canBeMapKey()) {
+            return entries;
+        }
+        return new Conversion(
+                entries.readColumn,
+                entries.readType,
+                DataType.ofMap(sides.getFirst().type, sides.getLast().type),
+                (block, position) -> {
+                    List<?> values = (List<?>) entries.reader.readValue(block, position);
+                    if (values.stream().anyMatch(entry -> ((List<?>) entry).getFirst() == null)) {
+                        throw new NyalaException(SqlState.NULL_VALUE_NOT_ALLOWED, "a map has a NULL key");
+                    }
+                    return values;
+                });
     }
 
-    private static Conversion convertStruct(List<String> names, List<Conversion> fields) {
+    private static Conversion convertStruct(
+            OrcColumn column, OrcColumnId id, List<String> names, List<Conversion> fields) {
         RowType type = RowType.from(IntStream.range(0, names.size())
                 .mapToObj(index -> RowType.field(names.get(index), fields.get(index).readType))
                 .toList());
         return new Conversion(
+                replaceKind(column, id, OrcType.OrcTypeKind.STRUCT, fields),
                 type,
                 DataType.ofStruct(names, fields.stream().map(Conversion::type).toList()),
                 (block, position) -> {
@@ -167,6 +243,29 @@ record OrcColumns(boolean hasHybridCalendar, boolean allowsRounding) {
                             fields.size(),
                             index -> fields.get(index).readValue(row.getRawFieldBlock(index), row.getRawIndex()));
                 });
+    }
+
+    /** Returns a column that makes the library read the streams of id as those of kind. */
+    private static OrcColumn replaceKind(
+            OrcColumn column, OrcColumnId id, OrcType.OrcTypeKind kind, List<Conversion> children) {
+        List<OrcColumn> nestedColumns =
+                children.stream().map(Conversion::readColumn).toList();
+        OrcType type = new OrcType(
+                kind,
+                nestedColumns.stream().map(OrcColumn::getColumnId).toList(),
+                nestedColumns.stream().map(OrcColumn::getColumnName).toList(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Map.of());
+        return new OrcColumn(
+                column.getPath(),
+                id,
+                column.getColumnName(),
+                type,
+                column.getOrcDataSourceId(),
+                nestedColumns,
+                Map.of());
     }
 
     private static List<Object> createList(int size, IntFunction<@Nullable Object> generator) {

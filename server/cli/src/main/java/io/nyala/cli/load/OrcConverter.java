@@ -9,6 +9,7 @@ import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.parquet.write.PageCompression;
 import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.vector.Batch;
+import io.nyala.vector.ConstantVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
 import io.trino.memory.context.AggregatedMemoryContext;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.joda.time.DateTimeZone;
 
 /** Converts an ORC file to Parquet, which the server then loads by its usual rules. */
@@ -41,16 +43,23 @@ final class OrcConverter {
     /** Returns the schema that convertFile writes. */
     static FileSchema readSchema(Path path) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        convertFile(path, bytes, false, true);
+        convertFile(path, bytes, false, Set.of(), true);
         return FooterParser.readFooter(new MemoryInput(bytes.toByteArray())).schema();
     }
 
-    /** Closes output. */
-    static void convertFile(Path path, OutputStream output, boolean includesRows, boolean allowsRounding)
+    /**
+     * Closes output.
+     *
+     * @param excludedNames the columns that are written as NULL
+     */
+    static void convertFile(
+            Path path, OutputStream output, boolean includesRows, Set<String> excludedNames, boolean allowsRounding)
             throws IOException {
-        OrcReaderOptions options = new OrcReaderOptions();
+        OrcReaderOptions options = new OrcReaderOptions().withReadLegacyShortZoneId(true);
         try (output;
-                OrcDataSource source = new FileOrcDataSource(path.toFile(), options)) {
+                OrcDataSource source = new FileOrcDataSource(path.toFile(), options);
+                // The library closes the source of a small file once it has read it.
+                OrcDataSource secondarySource = new FileOrcDataSource(path.toFile(), options)) {
             OrcReader reader =
                     OrcReader.createOrcReader(source, options).orElseThrow(() -> new EOFException("it is empty"));
             List<OrcColumn> columns = reader.getRootColumn().getNestedColumns();
@@ -63,8 +72,13 @@ final class OrcConverter {
                                 "it belongs to an Iceberg, Paimon, Hudi or transactional Hive table, whose files may contain deleted or uncommitted rows")
                         .withHint("Export the table's current rows, and load those.");
             }
+            OrcSecondaryStreams streams = new OrcSecondaryStreams(secondarySource, reader, options);
             List<OrcColumns.Conversion> conversions = columns.stream()
-                    .map(new OrcColumns(hasHybridCalendar(reader.getFooter()), allowsRounding)::createConversion)
+                    .map(new OrcColumns(
+                            streams,
+                            reader.getFooter().getWriterId().orElse(OrcColumns.JAVA_WRITER_ID),
+                            hasHybridCalendar(reader.getFooter()),
+                            allowsRounding)::createConversion)
                     .toList();
             BatchFileWriter writer = new BatchFileWriter(
                     output,
@@ -73,7 +87,9 @@ final class OrcConverter {
                     PageCompression.SNAPPY);
             if (includesRows) {
                 try (OrcRecordReader rows = reader.createRecordReader(
-                        columns,
+                        conversions.stream()
+                                .map(OrcColumns.Conversion::readColumn)
+                                .toList(),
                         conversions.stream()
                                 .map(OrcColumns.Conversion::readType)
                                 .toList(),
@@ -84,7 +100,8 @@ final class OrcConverter {
                         OrcReader.INITIAL_BATCH_SIZE,
                         OrcConverter::convertError)) {
                     for (SourcePage page = rows.nextPage(); page != null; page = rows.nextPage()) {
-                        writer.writeBatch(convertPage(page, reader.getColumnNames(), conversions));
+                        streams.startPage(page.getPositionCount());
+                        writer.writeBatch(convertPage(page, reader.getColumnNames(), excludedNames, conversions));
                     }
                 }
             }
@@ -94,16 +111,21 @@ final class OrcConverter {
         }
     }
 
-    /** Of the writers that record no calendar, only the Java one, with id 0, used the hybrid calendar. */
+    /** Of the writers that record no calendar, only the Java one used the hybrid calendar. */
     private static boolean hasHybridCalendar(Footer footer) {
         return footer.getCalendar() == CalendarKind.UNKNOWN_CALENDAR
-                ? footer.getWriterId().orElse(0) == 0
+                ? footer.getWriterId().orElse(OrcColumns.JAVA_WRITER_ID) == OrcColumns.JAVA_WRITER_ID
                 : footer.getCalendar() == CalendarKind.JULIAN_GREGORIAN;
     }
 
-    private static Batch convertPage(SourcePage page, List<String> names, List<OrcColumns.Conversion> conversions) {
+    private static Batch convertPage(
+            SourcePage page, List<String> names, Set<String> excludedNames, List<OrcColumns.Conversion> conversions) {
         Vector[] vectors = new Vector[conversions.size()];
         for (int index = 0; index < vectors.length; index++) {
+            if (excludedNames.contains(names.get(index))) {
+                vectors[index] = ConstantVector.of(conversions.get(index).type(), null, page.getPositionCount());
+                continue;
+            }
             Block block = page.getBlock(index);
             VectorBuilder values = VectorBuilder.create(conversions.get(index).type(), page.getPositionCount());
             try {

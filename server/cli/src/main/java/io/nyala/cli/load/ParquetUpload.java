@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
+import io.nyala.parquet.footer.FileColumn;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.storage.importing.PartitionPath;
@@ -43,6 +44,7 @@ final class ParquetUpload {
             Set<Column> fileColumns = ColumnMatcher.matchColumns(
                             Objects.requireNonNull(file.parquetSchema()), table.columns(), table.coverage())
                     .keySet();
+            table.recordInputNames(listNames(file));
             table.recordInputColumns(column -> fileColumns.contains(column) || directoryTexts.containsKey(column));
             List<PartitionPath.Assignment> assignments = directoryTexts.entrySet().stream()
                     .map(entry -> new PartitionPath.Assignment(entry.getKey().name(), (String) entry.getValue()))
@@ -51,6 +53,12 @@ final class ParquetUpload {
         } catch (NyalaException e) {
             throw StorageErrors.addFileName(file.name(), e);
         }
+    }
+
+    private static List<String> listNames(InputFile file) {
+        return Objects.requireNonNull(file.parquetSchema()).columns().stream()
+                .map(FileColumn::name)
+                .toList();
     }
 
     /** Returns the number of rows. */
@@ -87,7 +95,11 @@ final class ParquetUpload {
         Path path = Files.createTempFile("nyala-load-", ".parquet");
         try {
             OrcConverter.convertFile(
-                    file.path(), new BufferedOutputStream(Files.newOutputStream(path)), true, table.allowsRounding());
+                    file.path(),
+                    new BufferedOutputStream(Files.newOutputStream(path)),
+                    true,
+                    table.coverage().findExcludedNames(listNames(file), table.columns()),
+                    table.allowsRounding());
             UploadStream.writeEntry(output, new UploadStream.Entry(file.name(), Files.size(path), entry.assignments()));
             Files.copy(path, output);
         } catch (NyalaException e) {

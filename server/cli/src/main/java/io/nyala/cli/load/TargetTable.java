@@ -28,15 +28,34 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns their ids are their indexes, and NOT NULL is left to the server
  * @param inputColumnLists receives the columns that each file supplies. Thread-safe
+ * @param inputNames receives the names of the fields and directories that resemble an excluded one. Thread-safe
  */
 record TargetTable(
         String sqlName,
         List<Column> columns,
         ColumnCoverage coverage,
         boolean allowsRounding,
-        Set<List<Column>> inputColumnLists) {
+        Set<List<Column>> inputColumnLists,
+        Set<String> inputNames) {
     TargetTable(String sqlName, List<Column> columns, ColumnCoverage coverage, boolean allowsRounding) {
-        this(sqlName, columns, coverage, allowsRounding, ConcurrentHashMap.newKeySet());
+        this(sqlName, columns, coverage, allowsRounding, ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+    }
+
+    /** Returns the index in names of each column that they supply. Throws if another of names is not excluded. */
+    Map<Column, Integer> matchNames(List<String> names) {
+        Map<Column, Integer> indexes = coverage.matchNames(names, columns);
+        coverage.checkInputNames(names, indexes.values(), columns);
+        recordInputNames(names);
+        return indexes;
+    }
+
+    void recordInputNames(List<String> names) {
+        names.stream().filter(coverage::isListed).forEach(inputNames::add);
+    }
+
+    /** Only the whole input shows that an excluded name is misspelled, since a file or record may lack any column. */
+    void checkExcludedNames() {
+        coverage.checkSpellings(List.copyOf(inputNames), columns);
     }
 
     /** Warns of each column that a file does not supply, except in an upsert, whose files may well lack some. */
@@ -91,8 +110,11 @@ record TargetTable(
     /** Returns the nullable String, in the server's notation, that the directories of file give to each column. */
     Map<Column, Object> getDirectoryTexts(InputFile file, CsvOptions options) {
         PartitionPath.checkNames(file.pathInTree(), columns, coverage);
-        return PartitionPath.parseValues(PartitionPath.parseAssignments(file.name()), columns, (type, text) -> {
-            options.checkDecimalPoint(type, text, false);
+        List<PartitionPath.Assignment> assignments = PartitionPath.parseAssignments(file.name());
+        recordInputNames(
+                assignments.stream().map(PartitionPath.Assignment::name).toList());
+        return PartitionPath.parseValues(assignments, columns, coverage, (type, text) -> {
+            options.checkDecimalPoint(type, text);
             return options.getNotation().normalizeDirectoryValue(type, text);
         });
     }

@@ -2,7 +2,6 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.testing.harness.KnownBug;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,12 +128,8 @@ class LoadJsonAndOrcTest extends LoadTestBase {
 
     /** pyarrow has written this file. */
     @Test
-    @KnownBug(id = "lake-485", failure = "the load of a negative fraction")
     void loadsOrcTimestampBefore1970WithAFraction() throws Exception {
-        assertThat(runLoad(Path.of("src/test/resources/orc/before-1970.orc"), "--create")
-                        .output())
-                .as("the load of a negative fraction")
-                .contains("Loaded 1 rows");
+        assertLoadSucceeds(Path.of("src/test/resources/orc/before-1970.orc"), "--create");
         assertThat(query("TABLE t")).containsExactly("1969-12-31 23:59:59.5");
     }
 
