@@ -1,6 +1,7 @@
 package io.nyala.vector;
 
 import com.google.protobuf.ByteString;
+import io.nyala.vector.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,18 @@ public record ValueBounds(
         return minimum == null || maximum == null
                 ? ONLY_NULL
                 : new ValueBounds(convertToBound(minimum), convertToBound(maximum), mayHaveNull, true);
+    }
+
+    /** Returns what a writer's statistics prove. Bounds that are incomplete, inverted or outside the range of type are unknown. */
+    public static ValueBounds ofStatistics(
+            DataType type, @Nullable Object minimum, @Nullable Object maximum, boolean mayHaveNull) {
+        return minimum != null
+                        && maximum != null
+                        && Values.compareValues(minimum, maximum) <= 0
+                        && ValueRanges.containsValue(type, minimum)
+                        && ValueRanges.containsValue(type, maximum)
+                ? ofRange(minimum, maximum, mayHaveNull)
+                : new ValueBounds(null, null, mayHaveNull, true);
     }
 
     public static ValueBounds ofValue(@Nullable Object value) {

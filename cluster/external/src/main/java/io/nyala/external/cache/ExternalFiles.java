@@ -16,7 +16,7 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.manifest.ExternalSource;
 import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ForeignFooters;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.storage.ExternalFileAccess;
 import io.nyala.storage.disk.StorageErrors;
@@ -141,7 +141,7 @@ public final class ExternalFiles implements ExternalFileAccess {
         try {
             Futures.awaitResult(input.readRanges(
                     List.of(new ByteRange(sizeBytes <= 2L * tailBytes ? 0 : sizeBytes - tailBytes, sizeBytes))));
-            return new OpenFile(input, FooterParser.readFooter(input));
+            return new OpenFile(input, ForeignFooters.readFooter(input));
         } catch (RuntimeException e) {
             input.close();
             throw addFileName(object.url(), e);

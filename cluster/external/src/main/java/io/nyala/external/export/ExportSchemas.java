@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
@@ -81,6 +82,18 @@ final class ExportSchemas {
                                 .setCurrentSchema(schema, lastFieldId.get())
                                 .setProperties(formatFieldIds(columns, fields))
                                 .build());
+    }
+
+    /** Returns the types of the leaves of a column of the source, or nothing if table lacks it. */
+    static List<Type> listLeafTypes(TableMetadata table, int columnId) {
+        Type type = table.schema().findType(table.propertyAsInt(FIELD_ID_PREFIX + columnId, -1));
+        return type == null ? List.of() : streamLeafTypes(type).toList();
+    }
+
+    private static Stream<Type> streamLeafTypes(Type type) {
+        return type.isNestedType()
+                ? type.asNestedType().fields().stream().flatMap(field -> streamLeafTypes(field.type()))
+                : Stream.of(type);
     }
 
     static boolean promotesInteger(Schema oldSchema, Schema newSchema) {

@@ -24,6 +24,7 @@ import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergWriter implements Closeable {
     /** Marks the snapshots of an export, and holds the state of its caller. */
     private static final String STATE_KEY = "nyala.export";
+
+    private static final String SOURCE_KEY = "nyala.source";
 
     private final TableDirectory directory;
     private final @Nullable TableMetadata committed;
@@ -57,6 +60,18 @@ public final class IcebergWriter implements Closeable {
     /** Returns the state of the last commit, or the empty string. */
     public String getState() {
         return committed == null ? "" : committed.currentSnapshot().summary().getOrDefault(STATE_KEY, "");
+    }
+
+    /** Returns the sourceName of the last commit, or the empty string. */
+    public String getSourceName() {
+        return committed == null ? "" : committed.currentSnapshot().summary().getOrDefault(SOURCE_KEY, "");
+    }
+
+    /** Returns the committed scale of each leaf of a column, or otherScale for one that is no decimal. */
+    public List<Integer> listLeafScales(int columnId, int otherScale) {
+        return ExportSchemas.listLeafTypes(Objects.requireNonNull(committed), columnId).stream()
+                .map(type -> type instanceof Types.DecimalType decimal ? decimal.scale() : otherScale)
+                .toList();
     }
 
     public boolean hasFile(String key) {
@@ -84,7 +99,9 @@ public final class IcebergWriter implements Closeable {
 
     public void replaceTable(List<Column> columns, List<String> keyNames) {
         filesByKey.clear();
-        pending = ExportSchemas.createTable(directory.getLocation(), columns, keyNames);
+        pending = TableMetadata.buildFrom(ExportSchemas.createTable(directory.getLocation(), columns, keyNames))
+                .setProperties(directory.describeReplacedTables(committed))
+                .build();
     }
 
     /**
@@ -92,7 +109,8 @@ public final class IcebergWriter implements Closeable {
      *
      * @param addedPaths results of createPath, each with at least one row and the columns of setColumns
      */
-    public Path commitFiles(Set<String> keptKeys, List<Path> addedPaths, String state, Duration retention)
+    public Path commitFiles(
+            Set<String> keptKeys, List<Path> addedPaths, String state, String sourceName, Duration retention)
             throws IOException {
         List<DataFile> keptFiles = keptKeys.stream().map(filesByKey::remove).toList();
         if (pending == committed && filesByKey.isEmpty() && addedPaths.isEmpty()) {
@@ -100,7 +118,7 @@ public final class IcebergWriter implements Closeable {
             return directory.getMetadataFile();
         }
         BaseTable table = openPendingTable();
-        OverwriteFiles overwrite = table.newOverwrite().set(STATE_KEY, state);
+        OverwriteFiles overwrite = table.newOverwrite().set(STATE_KEY, state).set(SOURCE_KEY, sourceName);
         filesByKey.values().forEach(overwrite::deleteFile);
         for (Path path : addedPaths) {
             ExportedParquet.writeFieldIds(path, table.schema());

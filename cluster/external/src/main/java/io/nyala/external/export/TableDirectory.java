@@ -12,11 +12,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableDirectory implements Closeable {
     private static final Pattern VERSION_NAME = Pattern.compile("v(\\d{1,18})\\.metadata\\.json");
+
+    /** The last version of each table that this one, or one before it, has replaced. */
+    private static final String REPLACED_KEY = "nyala.replaced-versions";
 
     private final Path root;
     private final FileChannel lockFile;
@@ -70,7 +77,17 @@ final class TableDirectory implements Closeable {
     }
 
     Path getMetadataFile() {
-        return getMetadataDirectory().resolve("v" + version + ".metadata.json");
+        return getMetadataFile(version);
+    }
+
+    /** Returns the properties of a table that replaces current, by which deleteUnusedFiles finds the former tables. */
+    Map<String, String> describeReplacedTables(@Nullable TableMetadata current) {
+        if (current == null) {
+            return Map.of();
+        }
+        List<Long> versions = new ArrayList<>(listReplacedVersions(current));
+        versions.add(version);
+        return Map.of(REPLACED_KEY, versions.stream().map(String::valueOf).collect(Collectors.joining(",")));
     }
 
     @Nullable
@@ -113,24 +130,25 @@ final class TableDirectory implements Closeable {
 
     /** Deletes the files of expired snapshots and of failed exports, and the metadata files from before expiry except the last two. */
     void deleteUnusedFiles(TableMetadata metadata, Instant expiry) throws IOException {
-        LocalFileIo io = new LocalFileIo();
         Set<Path> usedPaths = new HashSet<>(List.of(getHintFile()));
-        for (Snapshot snapshot : metadata.snapshots()) {
-            usedPaths.add(LocalFileIo.getPath(snapshot.manifestListLocation()));
-            for (ManifestFile manifest : snapshot.allManifests(io)) {
-                if (usedPaths.add(LocalFileIo.getPath(manifest.path()))) {
-                    try (CloseableIterable<String> locations =
-                            ManifestFiles.readPaths(manifest, io, metadata.specsById())) {
-                        locations.forEach(location -> usedPaths.add(LocalFileIo.getPath(location)));
-                    }
+        addUsedPaths(metadata, usedPaths);
+        for (long replacedVersion : listReplacedVersions(metadata)) {
+            if (isModifiedAfter(getMetadataFile(replacedVersion + 1), expiry)
+                    && FileLookups.exists(getMetadataFile(replacedVersion))) {
+                usedPaths.add(getMetadataFile(replacedVersion));
+                TableMetadata replaced = TableMetadataParser.read(
+                        new LocalFileIo(), getMetadataFile(replacedVersion).toString());
+                // An export with a shorter retention may have deleted its snapshots.
+                if (FileLookups.exists(
+                        LocalFileIo.getPath(replaced.currentSnapshot().manifestListLocation()))) {
+                    addUsedPaths(replaced, usedPaths);
                 }
             }
         }
         for (Path directory : List.of(getDataDirectory(), getMetadataDirectory())) {
             for (Path path : listFiles(directory)) {
-                boolean isRecent = parseVersion(path) > 0
-                        && (parseVersion(path) >= version - 1
-                                || Files.getLastModifiedTime(path).toInstant().isAfter(expiry));
+                boolean isRecent =
+                        parseVersion(path) > 0 && (parseVersion(path) >= version - 1 || isModifiedAfter(path, expiry));
                 if (!isRecent
                         && !usedPaths.contains(path)
                         && path.toString().matches("(?s).*\\.(parquet|avro|metadata\\.json)")) {
@@ -143,6 +161,38 @@ final class TableDirectory implements Closeable {
     @Override
     public void close() throws IOException {
         lockFile.close();
+    }
+
+    private Path getMetadataFile(long fileVersion) {
+        return getMetadataDirectory().resolve("v" + fileVersion + ".metadata.json");
+    }
+
+    private static List<Long> listReplacedVersions(TableMetadata metadata) {
+        return Arrays.stream(metadata.property(REPLACED_KEY, "").split(",", -1))
+                .filter(text -> !text.isEmpty())
+                .map(Long::valueOf)
+                .toList();
+    }
+
+    private static boolean isModifiedAfter(Path path, Instant time) throws IOException {
+        return FileLookups.exists(path)
+                && Files.getLastModifiedTime(path).toInstant().isAfter(time);
+    }
+
+    private static void addUsedPaths(TableMetadata metadata, Set<Path> usedPaths) throws IOException {
+        LocalFileIo io = new LocalFileIo();
+        for (Snapshot snapshot : metadata.snapshots()) {
+            Path listPath = LocalFileIo.getPath(snapshot.manifestListLocation());
+            usedPaths.add(listPath);
+            for (ManifestFile manifest : snapshot.allManifests(io)) {
+                if (usedPaths.add(LocalFileIo.getPath(manifest.path()))) {
+                    try (CloseableIterable<String> locations =
+                            ManifestFiles.readPaths(manifest, io, metadata.specsById())) {
+                        locations.forEach(location -> usedPaths.add(LocalFileIo.getPath(location)));
+                    }
+                }
+            }
+        }
     }
 
     private Path getHintFile() {

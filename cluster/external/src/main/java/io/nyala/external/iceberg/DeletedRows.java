@@ -35,6 +35,7 @@ import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.mapping.NameMapping;
@@ -141,11 +142,16 @@ final class DeletedRows {
                 deletedKeys.addAll(keys.values);
                 sizeBytes += keys.sizeBytes;
             }
-            readRows(object, columns, column -> IcebergFiles.findDefault(task, column), (row, rowIndex) -> {
-                if (deletedKeys.contains(row)) {
-                    bitmap.add(rowIndex);
-                }
-            });
+            readRows(
+                    object,
+                    task.spec(),
+                    columns,
+                    column -> IcebergFiles.findDefault(task.file(), task.spec(), column),
+                    (row, rowIndex) -> {
+                        if (deletedKeys.contains(row)) {
+                            bitmap.add(rowIndex);
+                        }
+                    });
         }
     }
 
@@ -185,6 +191,7 @@ final class DeletedRows {
         IcebergFiles.checkReadable(file, FileFormat.PARQUET);
         readRows(
                 IcebergFiles.getObject(context.getStores(), file),
+                PartitionSpec.unpartitioned(),
                 columns,
                 column -> {
                     throw new ParquetFormatException("it has no column \"" + column.name() + "\"");
@@ -195,6 +202,7 @@ final class DeletedRows {
     /** @param defaults returns the value of a column that the file lacks */
     private void readRows(
             ObjectInfo object,
+            PartitionSpec spec,
             List<Types.NestedField> columns,
             Function<Types.NestedField, @Nullable Object> defaults,
             ObjIntConsumer<List<Object>> rowConsumer) {
@@ -210,7 +218,7 @@ final class DeletedRows {
                 String options = column.equals(MetadataColumns.DELETE_FILE_PATH)
                                 || column.equals(MetadataColumns.DELETE_FILE_POS)
                         ? null
-                        : IcebergTypes.formatReadOptions(column, nameMapping);
+                        : IcebergTypes.formatReadOptions(column, nameMapping, spec);
                 FileColumn.Supported stored =
                         ReadOptions.resolveColumn(file.footer().schema(), column.name(), options);
                 if (stored == null) {

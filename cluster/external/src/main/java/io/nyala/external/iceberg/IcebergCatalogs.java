@@ -48,13 +48,23 @@ public final class IcebergCatalogs {
                         .toList());
     }
 
+    /** Whether the catalog has the table of definition. Only its answer that there is no such table gives false. */
+    public static boolean hasTable(ObjectStores stores, ExternalDefinition definition) {
+        return callCatalog(stores, definition, catalog -> {
+            try {
+                return catalog.loadTable(getIdentifier(definition)) != null;
+            } catch (NoSuchTableException _) {
+                return false;
+            }
+        });
+    }
+
     static TableMetadata loadMetadata(ObjectStores stores, ExternalDefinition definition) {
         if (!definition.getText(ExternalDefinition.CATALOG).isEmpty()) {
             return callCatalog(
                     stores,
                     definition,
-                    catalog -> ((BaseTable) catalog.loadTable(TableIdentifier.of(
-                                    getNamespace(definition), definition.getText(ExternalDefinition.TABLE))))
+                    catalog -> ((BaseTable) catalog.loadTable(getIdentifier(definition)))
                             .operations()
                             .current());
         }
@@ -125,6 +135,10 @@ public final class IcebergCatalogs {
                                             .getClass()
                                             .getSimpleName()));
         }
+    }
+
+    private static TableIdentifier getIdentifier(ExternalDefinition definition) {
+        return TableIdentifier.of(getNamespace(definition), definition.getText(ExternalDefinition.TABLE));
     }
 
     private static Namespace getNamespace(ExternalDefinition definition) {

@@ -6,16 +6,21 @@ import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.external.table.SourceStatistics;
+import io.nyala.parquet.footer.FileColumn;
+import io.nyala.parquet.read.HybridCalendar;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.type.Interval;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -44,38 +49,44 @@ final class IcebergFiles {
         return object;
     }
 
-    /** Returns the boxed value of column if the task's file lacks it: that of an identity partition, or else its initial default. */
-    static @Nullable Object findDefault(FileScanTask task, Types.NestedField column) {
-        int index = findIdentityIndex(task, column);
-        Object value =
-                index < 0 ? column.initialDefault() : task.file().partition().get(index, Object.class);
+    /** Returns the boxed value of column if file lacks it: that of an identity partition, or else its initial default. */
+    static @Nullable Object findDefault(ContentFile<?> file, PartitionSpec spec, Types.NestedField column) {
+        int index = findIdentityIndex(spec, column);
+        Object value = index < 0 ? column.initialDefault() : file.partition().get(index, Object.class);
         return value == null ? null : IcebergTypes.convertValue(column.type(), value);
     }
 
-    static SourceStatistics.ColumnSummary summarizeColumn(FileScanTask task, Types.NestedField column) {
-        ContentFile<?> file = task.file();
+    /** @param mayBeMigrated whether Spark or Hive may have written file outside Iceberg, in the hybrid calendar */
+    static SourceStatistics.ColumnSummary summarizeColumn(
+            ContentFile<?> file, PartitionSpec spec, Types.NestedField column, boolean mayBeMigrated) {
         Long nullCount = findMetric(file.nullValueCounts(), column);
         Type.TypeID typeId = column.type().typeId();
+        int identityIndex = findIdentityIndex(spec, column);
         ValueBounds bounds;
         if (typeId == Type.TypeID.FLOAT || typeId == Type.TypeID.DOUBLE || typeId == Type.TypeID.UUID) {
             // The bounds exclude NaN, and writers disagree on the order of UUIDs.
             bounds = ValueBounds.UNKNOWN;
-        } else if (findIdentityIndex(task, column) >= 0) {
-            bounds = ValueBounds.ofValue(findDefault(task, column));
+        } else if (identityIndex >= 0) {
+            Object value = file.partition().get(identityIndex, Object.class);
+            bounds = value == null ? ValueBounds.ONLY_NULL : convertBounds(column, value, value, false);
         } else if (nullCount != null && nullCount == file.recordCount()) {
             bounds = ValueBounds.ONLY_NULL;
         } else {
-            bounds = new ValueBounds(
+            bounds = convertBounds(
+                    column,
                     findBound(file.lowerBounds(), column),
                     findBound(file.upperBounds(), column),
-                    nullCount == null || nullCount != 0,
-                    true);
+                    nullCount == null || nullCount != 0);
+            if (mayBeMigrated && precedesCommonCalendar(typeId, bounds.minimum())) {
+                bounds = new ValueBounds(null, null, bounds.mayHaveNull(), true);
+            }
         }
         return new SourceStatistics.ColumnSummary(bounds, nullCount == null ? 0 : nullCount);
     }
 
-    private static int findIdentityIndex(FileScanTask task, Types.NestedField column) {
-        List<PartitionField> fields = task.spec().fields();
+    /** Returns the index of the field of spec that is the identity of column, or -1. */
+    static int findIdentityIndex(PartitionSpec spec, Types.NestedField column) {
+        List<PartitionField> fields = spec.fields();
         for (int index = 0; index < fields.size(); index++) {
             if (fields.get(index).sourceId() == column.fieldId()
                     && fields.get(index).transform().isIdentity()) {
@@ -85,6 +96,51 @@ final class IcebergFiles {
         return -1;
     }
 
+    /** Returns the fields within column whose value, which is not NULL, the partition of file gives. */
+    static List<Integer> listNestedIdentityIds(ContentFile<?> file, PartitionSpec spec, Types.NestedField column) {
+        if (!column.type().isStructType()) {
+            return List.of();
+        }
+        return IntStream.range(0, spec.fields().size())
+                .filter(index -> spec.fields().get(index).transform().isIdentity()
+                        && file.partition().get(index, Object.class) != null)
+                .mapToObj(index -> spec.fields().get(index).sourceId())
+                .filter(TypeUtil.indexById(column.type().asStructType())::containsKey)
+                .toList();
+    }
+
+    /** Whether stored, which is of type, has the field with fieldId. */
+    static boolean hasField(FileColumn.@Nullable Supported stored, Type type, int fieldId) {
+        return stored instanceof FileColumn.Struct
+                && type.isStructType()
+                && type.asStructType().fields().stream()
+                        .anyMatch(field -> field.fieldId() == fieldId
+                                ? !stored.selectField(field.name()).isAlwaysNull()
+                                : hasField(stored.selectField(field.name()), field.type(), fieldId));
+    }
+
+    private static boolean precedesCommonCalendar(Type.TypeID typeId, @Nullable Object minimum) {
+        return minimum instanceof Long number
+                && (typeId == Type.TypeID.DATE
+                        ? number < HybridCalendar.FIRST_COMMON_MICROS / Interval.MICROS_PER_DAY
+                        : typeId == Type.TypeID.TIMESTAMP && number < HybridCalendar.FIRST_COMMON_MICROS);
+    }
+
+    /** The maximum is rounded up, since a truncated one would decide the conditions for a value with nanoseconds. */
+    private static ValueBounds convertBounds(
+            Types.NestedField column, @Nullable Object minimum, @Nullable Object maximum, boolean mayHaveNull) {
+        if (minimum == null || maximum == null) {
+            return new ValueBounds(null, null, mayHaveNull, true);
+        }
+        Object upperBound = IcebergTypes.convertValue(column.type(), maximum);
+        return ValueBounds.ofStatistics(
+                IcebergTypes.convertType(column),
+                IcebergTypes.convertValue(column.type(), minimum),
+                IcebergTypes.hasNanoseconds(column.type(), maximum) ? (Object) ((Long) upperBound + 1) : upperBound,
+                mayHaveNull);
+    }
+
+    /** Returns the bound in Iceberg's internal representation, or for text its bytes. */
     private static @Nullable Object findBound(@Nullable Map<Integer, ByteBuffer> bounds, Types.NestedField column) {
         ByteBuffer bound = findMetric(bounds, column);
         // Format version 3 can promote a date, whose bounds count days, to a timestamp.
@@ -93,11 +149,9 @@ final class IcebergFiles {
         if (bound == null || (isTimestamp && bound.remaining() < Long.BYTES)) {
             return null;
         }
-        return IcebergTypes.convertValue(
-                column.type(),
-                column.type().typeId() == Type.TypeID.STRING
-                        ? bound
-                        : Conversions.<Object>fromByteBuffer(column.type(), bound));
+        return column.type().typeId() == Type.TypeID.STRING
+                ? bound
+                : Conversions.<Object>fromByteBuffer(column.type(), bound);
     }
 
     private static <T> @Nullable T findMetric(@Nullable Map<Integer, T> metrics, Types.NestedField column) {

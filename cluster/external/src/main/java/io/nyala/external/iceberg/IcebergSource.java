@@ -19,9 +19,12 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.column.TypeWidening;
 import io.nyala.metadata.file.DataFile;
+import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.manifest.ExternalSource;
+import io.nyala.metadata.manifest.ManifestEntry;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parquet.footer.ReadOptions;
+import io.nyala.parquet.read.InexactValueException;
 import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.storage.importing.ColumnMatcher;
 import io.nyala.vector.type.DataType;
@@ -38,15 +41,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SortField;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableProperties;
@@ -63,31 +72,36 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class IcebergSource implements TableSource {
     private static final int MAX_FORMAT_VERSION = 3;
-    private static final int MANIFEST_THREAD_COUNT = 8;
+    /** Each thread holds one manifest, which StoreFileIo limits to a quarter of HeapBudget.EXTERNAL_REFRESH. */
+    private static final int MANIFEST_THREAD_COUNT = 4;
 
-    /** Bounds the manifest entries on the heap, which have the metrics of all columns. */
     private static final int TASKS_PER_ROUND = 4096;
 
     /** @param inputDigest identifies the metadata and the options from which the table's entries were derived */
     private record State(
-            String tableUuid, long inputDigest, int lastFieldId, Map<Integer, Integer> columnIdsByFieldId) {
+            String tableUuid,
+            long inputDigest,
+            int lastFieldId,
+            Map<Integer, Integer> columnIdsByFieldId,
+            int derivationVersion) {
         static State readState(@Nullable TableMetadata table) {
             BinaryReader reader = new BinaryReader(
                     table == null
                             ? ByteString.EMPTY
                             : RefreshState.readState(table).sourceState());
             return reader.isAtEnd()
-                    ? new State("", 0, 0, Map.of())
+                    ? new State("", 0, 0, Map.of(), DERIVATION_VERSION)
                     : new State(
                             reader.readString(),
                             reader.readLong(),
                             reader.readInt(),
-                            reader.readMap(reader::readInt, reader::readInt));
+                            reader.readMap(reader::readInt, reader::readInt),
+                            reader.isAtEnd() ? 0 : reader.readInt());
         }
 
         ByteString encodeState() {
             return new BinaryWriter()
-                    .writeFields(tableUuid, inputDigest, lastFieldId, columnIdsByFieldId)
+                    .writeFields(tableUuid, inputDigest, lastFieldId, columnIdsByFieldId, derivationVersion)
                     .toBytes();
         }
     }
@@ -102,13 +116,15 @@ public final class IcebergSource implements TableSource {
     private final boolean verifiesVersions;
     private final Map<Integer, Types.NestedField> fieldsByColumnId = new LinkedHashMap<>();
 
+    private final Map<Integer, ColumnMapping> mappingsBySpecId = new ConcurrentHashMap<>();
+
     /** The new columns whose field the table's present files may contain. */
     private final Set<Integer> replacedColumnIds = new HashSet<>();
 
     /**
      * Blocks while it loads the table's metadata.
      *
-     * @param verifiesVersions whether to ask the store for the version of each file that the table has already
+     * @param verifiesVersions whether to ask the store for the version of each file that the table has already, and to derive its deleted rows again
      */
     public IcebergSource(RefreshContext context, ExternalDefinition definition, boolean verifiesVersions) {
         this.verifiesVersions = verifiesVersions;
@@ -122,6 +138,11 @@ public final class IcebergSource implements TableSource {
         }
         String mappingText = metadata.property(TableProperties.DEFAULT_NAME_MAPPING, "[]");
         nameMapping = IcebergErrors.readMetadata(metadata.location(), () -> NameMappingParser.fromJson(mappingText));
+    }
+
+    /** Returns the UUID of the Iceberg table that the last refresh of table has read. */
+    public static String readTableUuid(TableMetadata table) {
+        return State.readState(table).tableUuid;
     }
 
     /** A column whose new type is no widening is replaced. If the Iceberg table itself was replaced, columns correspond by name. */
@@ -145,6 +166,11 @@ public final class IcebergSource implements TableSource {
         for (Types.NestedField field : fields) {
             String name = names.get(columns.size());
             DataType type = IcebergTypes.convertType(field);
+            if (IcebergTypes.hasNanoseconds(field.type(), field.initialDefault())
+                    && !definition.isEnabled(ExternalDefinition.ALLOW_ROUNDING)) {
+                throw new InexactValueException(
+                        "the default of column \"" + name + "\" has nanoseconds, and SQL types hold only microseconds");
+            }
             Optional<Column> existing = table == null
                     ? Optional.empty()
                     : state.tableUuid.equals(getUuid())
@@ -169,17 +195,25 @@ public final class IcebergSource implements TableSource {
     public Difference compareFiles(TableMetadata table, SourceStatistics statistics) {
         Map<Integer, Integer> columnIdsByFieldId = new HashMap<>();
         fieldsByColumnId.forEach((columnId, field) -> columnIdsByFieldId.put(field.fieldId(), columnId));
-        ColumnMapping mapping = createMapping();
+
         String snapshot = metadata.currentSnapshot() == null
                 ? ""
                 : metadata.currentSnapshot().snapshotId()
                         + metadata.currentSnapshot().manifestListLocation();
         State state = new State(
                 getUuid(),
-                computeDigest(List.of(snapshot, metadata.currentSchemaId(), mapping)),
+                computeDigest(
+                        List.of(snapshot, metadata.currentSchemaId(), createMapping(PartitionSpec.unpartitioned()))),
                 metadata.lastColumnId(),
-                columnIdsByFieldId);
-        Set<Long> changedIds = verifiesVersions ? findChangedFileIds(table) : Set.of();
+                columnIdsByFieldId,
+                DERIVATION_VERSION);
+        Set<Long> changedIds = ConcurrentHashMap.newKeySet();
+        if (verifiesVersions) {
+            addChangedFileIds(table, changedIds);
+        }
+        if (State.readState(table).derivationVersion != DERIVATION_VERSION) {
+            addOutdatedFileIds(table, statistics, changedIds);
+        }
         if (changedIds.isEmpty() && state.equals(State.readState(table))) {
             return new Difference(List.of(), List.of(), state.encodeState());
         }
@@ -195,14 +229,17 @@ public final class IcebergSource implements TableSource {
                         IcebergSource::getKey, Collectors.toCollection(() -> new ArrayDeque<>(1))));
         DeletedRows deletedRows = new DeletedRows(context, metadata, nameMapping);
         List<AddedFile> addedFiles = new ArrayList<>();
+        Set<String> manifestPaths = new HashSet<>();
         forEachRound(tasks -> {
             List<FileScanTask> newTasks = tasks.stream()
-                    .filter(task -> !tryMatchFile(task, table, mapping, unmatchedFiles))
+                    .filter(task -> !tryMatchFile(task, table, unmatchedFiles))
                     .toList();
-            context.mapConcurrently(
-                            newTasks, task -> describeFile(task, mapping, deletedRows, statistics, boundColumnIds))
+            newTasks.forEach(task -> manifestPaths.add(task.file().manifestLocation()));
+            context.mapConcurrently(newTasks, task -> describeFile(task, deletedRows))
                     .forEach(file -> file.ifPresent(addedFiles::add));
+            AddedFile.checkCount(addedFiles.size());
         });
+        addBounds(addedFiles, manifestPaths, statistics, boundColumnIds);
         return new Difference(
                 Stream.concat(
                                 changedIds.stream(),
@@ -214,26 +251,95 @@ public final class IcebergSource implements TableSource {
                 state.encodeState());
     }
 
-    private Set<Long> findChangedFileIds(TableMetadata table) {
-        Set<Long> changedIds = ConcurrentHashMap.newKeySet();
+    /** The stored bitmap of a file's deleted rows may be lost, so such a file always counts as changed. */
+    private void addChangedFileIds(TableMetadata table, Set<Long> changedIds) {
         context.mapConcurrently(table.streamFiles().toList(), file -> {
             ObjectInfo object = ExternalFiles.describeObject(file.externalSource(), file.sizeBytes());
-            return context.getStores().findObject(object.url()).equals(Optional.of(object))
+            return (file.deletionVector() == null
+                            && context.getStores().findObject(object.url()).equals(Optional.of(object)))
                     || changedIds.add(file.fileId());
         });
-        return changedIds;
+    }
+
+    /** Adds the files whose bounds an earlier release has derived wrongly, or which it has accepted without checkNestedIdentities. */
+    private void addOutdatedFileIds(TableMetadata table, SourceStatistics statistics, Set<Long> changedIds) {
+        Map<String, List<ManifestEntry>> entriesByUrl =
+                TableSource.streamEntries(table).collect(Collectors.groupingBy(entry -> getKey(entry.file()).url));
+        forEachFileWithMetrics(_ -> true, (url, file) -> {
+            for (ManifestEntry entry : entriesByUrl.getOrDefault(url, List.of())) {
+                if (!statistics.hasCurrentBounds(entry.attributes(), column -> summarizeColumn(file, column))
+                        || fieldsByColumnId.values().stream()
+                                .anyMatch(field -> !IcebergFiles.listNestedIdentityIds(
+                                                file, metadata.spec(file.specId()), field)
+                                        .isEmpty())) {
+                    changedIds.add(entry.file().fileId());
+                }
+            }
+        });
+    }
+
+    /** Replaces each of files by one with bounds. */
+    private void addBounds(
+            List<AddedFile> files,
+            Set<String> manifestPaths,
+            SourceStatistics statistics,
+            List<Integer> boundColumnIds) {
+        Map<String, FileAttributes> boundsByUrl = new ConcurrentHashMap<>();
+        files.forEach(file -> boundsByUrl.put(file.getObject().url().toString(), FileAttributes.EMPTY));
+        forEachFileWithMetrics(
+                manifestPaths::contains,
+                (url, file) -> boundsByUrl.computeIfPresent(
+                        url,
+                        (_, _) -> statistics.addFile(
+                                file.recordCount(), boundColumnIds, column -> summarizeColumn(file, column))));
+        files.replaceAll(file -> file.withBounds(
+                Objects.requireNonNull(boundsByUrl.get(file.getObject().url().toString()))));
+    }
+
+    private SourceStatistics.ColumnSummary summarizeColumn(ContentFile<?> file, Column column) {
+        return IcebergFiles.summarizeColumn(
+                file,
+                metadata.spec(file.specId()),
+                Objects.requireNonNull(fieldsByColumnId.get(column.id())),
+                nameMapping.asMappedFields().size() > 0);
+    }
+
+    /**
+     * Passes each current data file of some manifests, with its URL, to action, on several threads. The planner of Iceberg's
+     * library queues 30,000 entries, so it must omit their metrics, whose size grows with the number of columns.
+     */
+    private void forEachFileWithMetrics(
+            Predicate<String> isManifestPathSelected, BiConsumer<String, ContentFile<?>> action) {
+        StoreFileIo io = new StoreFileIo(context.getStores());
+        List<ManifestFile> manifests = metadata.currentSnapshot() == null
+                ? List.of()
+                : IcebergErrors.readMetadata(
+                        metadata.location(), () -> metadata.currentSnapshot().dataManifests(io));
+        context.mapConcurrently(
+                manifests.stream()
+                        .filter(manifest -> isManifestPathSelected.test(manifest.path()))
+                        .toList(),
+                MANIFEST_THREAD_COUNT,
+                manifest -> IcebergErrors.readMetadata(manifest.path(), () -> {
+                    try (CloseableIterable<? extends ContentFile<?>> files =
+                            ManifestFiles.read(manifest, io, metadata.specsById())) {
+                        for (ContentFile<?> file : files) {
+                            context.cancellationCheck().run();
+                            action.accept(ObjectUrl.parseUrl(file.location()).toString(), file);
+                        }
+                        return true;
+                    }
+                }));
     }
 
     /** Removes the entry of task from unmatchedFiles if it is current. A file that predates a column need not map it, unless the name mapping may find that column in it. */
     private boolean tryMatchFile(
-            FileScanTask task,
-            TableMetadata table,
-            ColumnMapping mapping,
-            Map<EntryKey, Deque<DataFile>> unmatchedFiles) {
+            FileScanTask task, TableMetadata table, Map<EntryKey, Deque<DataFile>> unmatchedFiles) {
         Deque<DataFile> files = unmatchedFiles.get(getKey(task));
         if (files == null || files.isEmpty()) {
             return false;
         }
+        ColumnMapping mapping = getMapping(task.spec());
         ColumnMapping storedMapping = table.getColumnMapping(files.getFirst().columnMappingId());
         for (Map.Entry<Integer, Types.NestedField> entry : fieldsByColumnId.entrySet()) {
             String options = storedMapping.findReadOptions(entry.getKey());
@@ -248,15 +354,11 @@ public final class IcebergSource implements TableSource {
         return true;
     }
 
-    /** Returns nothing for a file whose rows are all deleted. */
-    private Optional<AddedFile> describeFile(
-            FileScanTask task,
-            ColumnMapping mapping,
-            DeletedRows deletedRows,
-            SourceStatistics statistics,
-            List<Integer> boundColumnIds) {
+    /** Returns the file without bounds, or nothing if its rows are all deleted. */
+    private Optional<AddedFile> describeFile(FileScanTask task, DeletedRows deletedRows) {
         IcebergFiles.checkReadable(task.file(), FileFormat.PARQUET);
         ObjectInfo object = IcebergFiles.getObject(context.getStores(), task.file());
+        checkNestedIdentities(task, object);
         long rowCount = task.file().recordCount();
         RoaringBitmap bitmap = deletedRows.computeBitmap(task, object);
         if (bitmap.getLongCardinality() == rowCount) {
@@ -267,14 +369,30 @@ public final class IcebergSource implements TableSource {
                 new ExternalSource(key.url, object.version(), key.revision, key.defaultsByColumnId).encodeSource(),
                 object.sizeBytes(),
                 rowCount,
-                mapping,
+                getMapping(task.spec()),
                 List.of(),
-                statistics.addFile(
-                        rowCount,
-                        boundColumnIds,
-                        column -> IcebergFiles.summarizeColumn(
-                                task, Objects.requireNonNull(fieldsByColumnId.get(column.id())))),
+                FileAttributes.EMPTY,
                 bitmap));
+    }
+
+    /** Only a whole column can have a value that its file lacks. */
+    private void checkNestedIdentities(FileScanTask task, ObjectInfo object) {
+        for (Types.NestedField column : fieldsByColumnId.values()) {
+            for (int fieldId : IcebergFiles.listNestedIdentityIds(task.file(), task.spec(), column)) {
+                String options = IcebergTypes.formatReadOptions(column, nameMapping, task.spec());
+                if (!context.readFile(
+                        object,
+                        file -> IcebergFiles.hasField(
+                                ReadOptions.resolveColumn(file.footer().schema(), column.name(), options),
+                                column.type(),
+                                fieldId))) {
+                    throw IcebergErrors.createUnsupportedError(
+                                    "the nested field \"%s\", which only the partition of Iceberg file \"%s\" has,"
+                                            .formatted(metadata.schema().findColumnName(fieldId), object.url()))
+                            .withHint("The option exclude_columns omits its column.");
+                }
+            }
+        }
     }
 
     private void forEachRound(Consumer<List<FileScanTask>> action) {
@@ -286,7 +404,7 @@ public final class IcebergSource implements TableSource {
                     metadata.location(),
                     _ -> {});
             try (CloseableIterable<FileScanTask> tasks =
-                    table.newScan().includeColumnStats().planWith(executor).planFiles()) {
+                    table.newScan().planWith(executor).planFiles()) {
                 StreamSupport.stream(tasks.spliterator(), false)
                         .gather(Gatherers.windowFixed(TASKS_PER_ROUND))
                         .forEach(round -> {
@@ -311,10 +429,14 @@ public final class IcebergSource implements TableSource {
                 .flatMap(ids -> ids);
     }
 
-    private ColumnMapping createMapping() {
+    private ColumnMapping getMapping(PartitionSpec spec) {
+        return mappingsBySpecId.computeIfAbsent(spec.specId(), _ -> createMapping(spec));
+    }
+
+    private ColumnMapping createMapping(PartitionSpec spec) {
         Map<Integer, String> names = new HashMap<>();
         fieldsByColumnId.forEach((columnId, field) -> {
-            String options = IcebergTypes.formatReadOptions(field, nameMapping);
+            String options = IcebergTypes.formatReadOptions(field, nameMapping, spec);
             names.put(columnId, Integer.toString(field.fieldId()));
             names.put(
                     ColumnMapping.getReadOptionsKey(columnId),
@@ -327,8 +449,8 @@ public final class IcebergSource implements TableSource {
 
     private EntryKey getKey(FileScanTask task) {
         Map<Integer, Object> defaults = new HashMap<>();
-        fieldsByColumnId.forEach(
-                (columnId, field) -> defaults.compute(columnId, (_, _) -> IcebergFiles.findDefault(task, field)));
+        fieldsByColumnId.forEach((columnId, field) ->
+                defaults.compute(columnId, (_, _) -> IcebergFiles.findDefault(task.file(), task.spec(), field)));
         List<String> deletes = task.deletes().stream()
                 .map(file -> file.location() + " " + file.contentOffset())
                 .sorted()

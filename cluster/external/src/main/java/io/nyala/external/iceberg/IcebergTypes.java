@@ -9,15 +9,20 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.UUIDUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Converts Iceberg's types and values. */
 final class IcebergTypes {
     private static final int NANOS_PER_MICRO = 1000;
+
+    /** The names of a field that no file without field ids has. */
+    private static final List<String> NO_NAMES = List.of("\0");
 
     private IcebergTypes() {}
 
@@ -58,20 +63,38 @@ final class IcebergTypes {
     static Object convertValue(Type type, Object value) {
         return switch (value) {
             case Long nanos when type.typeId() == Type.TypeID.TIMESTAMP_NANO -> Math.floorDiv(nanos, NANOS_PER_MICRO);
+            case ByteBuffer bytes
+            when type.typeId() == Type.TypeID.UUID ->
+                UUIDUtil.convert(bytes.duplicate()).toString();
+            case byte[] bytes
+            when type.typeId() == Type.TypeID.UUID -> UUIDUtil.convert(bytes).toString();
             case Integer number -> number.longValue();
             case Float number -> number.doubleValue();
             case CharSequence text -> text.toString();
             case ByteBuffer bytes -> ByteString.copyFrom(bytes.duplicate());
             case byte[] bytes -> ByteString.copyFrom(bytes);
-            case UUID uuid -> ByteString.copyFrom(UUIDUtil.convert(uuid));
+            case UUID uuid -> uuid.toString();
             default -> value;
         };
     }
 
-    /** Returns the read options that find column in any data file. They omit its name, so that a rename changes no mapping. */
-    static String formatReadOptions(Types.NestedField column, NameMapping nameMapping) {
+    /** Whether convertValue truncates value. */
+    static boolean hasNanoseconds(Type type, @Nullable Object value) {
+        return type.typeId() == Type.TypeID.TIMESTAMP_NANO
+                && value instanceof Long nanos
+                && nanos % NANOS_PER_MICRO != 0;
+    }
+
+    /**
+     * Returns the read options that find column in any data file of spec. They omit its name, so that a rename changes no
+     * mapping. An identity partition takes precedence over the name mapping.
+     */
+    static String formatReadOptions(Types.NestedField column, NameMapping nameMapping, PartitionSpec spec) {
         List<FieldProjection.Field> fields = new ArrayList<>();
         addField(-1, column, "", nameMapping, fields);
+        if (IcebergFiles.findIdentityIndex(spec, column) >= 0 && nameMapping.find(column.fieldId()) != null) {
+            fields.set(0, new FieldProjection.Field(-1, column.fieldId(), "", NO_NAMES));
+        }
         return ReadOptions.formatProjection(new FieldProjection(fields));
     }
 
@@ -84,7 +107,7 @@ final class IcebergTypes {
         MappedField mapped = nameMapping.find(field.fieldId());
         // A field that the mapping omits is absent from files without ids. Only the lack of any mapping makes them
         // unreadable.
-        List<String> unmappedNames = nameMapping.asMappedFields().size() == 0 ? List.of() : List.of("\0");
+        List<String> unmappedNames = nameMapping.asMappedFields().size() == 0 ? List.of() : NO_NAMES;
         fields.add(new FieldProjection.Field(
                 parentId,
                 field.fieldId(),

@@ -6,6 +6,7 @@ import io.nyala.parquet.ByteRange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +74,13 @@ public final class ObjectStores {
                         Optional::isPresent,
                         page -> page.map(ObjectStore.ListingPage::nextToken).map(listPage))
                 .flatMap(page -> page.orElseThrow().objects().stream());
+    }
+
+    /** Throws if objects, which are below root, belong to a table format by way of symbolic links. */
+    public void checkLinkTargets(ObjectUrl root, Collection<ObjectInfo> objects) {
+        if (getStore(root) instanceof FileSystemStore store) {
+            store.checkLinkTargets(objects);
+        }
     }
 
     public Optional<ObjectInfo> findObject(ObjectUrl url) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Derives the changes that give a table other columns. Columns correspond by id. */
 public final class ColumnChanges {
@@ -38,8 +39,34 @@ public final class ColumnChanges {
             int scale = Math.max(type.scale(), newType.scale());
             int precision = scale + Math.max(type.precision() - type.scale(), newType.precision() - newType.scale());
             return precision <= DataType.MAX_PRECISION ? DataType.ofNumeric(precision, scale) : type;
+        } else if (type.kind().isInteger() && newType.isFixedNumeric()) {
+            DataType widened = widenType(
+                    DataType.ofNumeric(
+                            type.kind() == TypeKind.SMALLINT ? 5 : type.kind() == TypeKind.INTEGER ? 10 : 19, 0),
+                    newType);
+            return widened.scale() == newType.scale() ? widened : type;
+        } else if ((type.kind().isInteger() && newType.kind() == TypeKind.REAL)
+                || (type.kind() == TypeKind.REAL && newType.kind() == TypeKind.INTEGER)) {
+            return TypeWidening.isWidening(type, DataType.DOUBLE) ? DataType.DOUBLE : type;
         }
         return TypeWidening.isWidening(type, newType) ? newType : type;
+    }
+
+    /** Whether type has a part of type text, as which one without values is inferred, where newType has a type that text cannot hold. */
+    static boolean hasRetypedTextPart(DataType type, DataType newType) {
+        if (type.equals(DataType.TEXT)) {
+            return !newType.equals(DataType.TEXT)
+                    && !newType.equals(DataType.BYTEA)
+                    && !newType.kind().isJson();
+        } else if (type.kind() != newType.kind()) {
+            return false;
+        }
+        return IntStream.range(0, type.children().size()).anyMatch(index -> {
+            int newIndex = type.kind() == TypeKind.STRUCT
+                    ? Names.findFieldIndex(newType.fieldNames(), type.getFieldName(index))
+                    : index;
+            return newIndex >= 0 && hasRetypedTextPart(type.getChildType(index), newType.getChildType(newIndex));
+        });
     }
 
     public static List<Change> listChanges(TableMetadata table, List<Column> newColumns) {

@@ -49,13 +49,16 @@ final class DataObjects {
                                             .getDirectoryPrefix()
                                             .length())));
         }
-        return ListedTree.selectDataFiles(root.toString(), objectsByUrl.navigableKeySet(), areAllFilesCurrent, url -> {
-                    ObjectInfo marker = Objects.requireNonNull(objectsByUrl.get(url));
-                    return stores.readBytes(marker, new ByteRange(0, marker.sizeBytes()));
-                })
+        List<ObjectInfo> dataObjects = ListedTree.selectDataFiles(
+                        root.toString(), objectsByUrl.navigableKeySet(), areAllFilesCurrent, url -> {
+                            ObjectInfo marker = Objects.requireNonNull(objectsByUrl.get(url));
+                            return stores.readBytes(marker, new ByteRange(0, marker.sizeBytes()));
+                        })
                 .stream()
                 .map(objectsByUrl::get)
                 .filter(object -> object.sizeBytes() > 0)
                 .toList();
+        stores.checkLinkTargets(root, dataObjects);
+        return dataObjects;
     }
 }

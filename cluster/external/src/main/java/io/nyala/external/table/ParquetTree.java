@@ -6,6 +6,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectUrl;
+import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
@@ -38,6 +39,7 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -47,7 +49,19 @@ import org.roaringbitmap.RoaringBitmap;
 /** A tree of Parquet files with column=value directories. It reads the footers of only the files that the table lacks. */
 public final class ParquetTree implements TableSource {
 
+    private static final ByteString STATE =
+            new BinaryWriter().writeFields(DERIVATION_VERSION).toBytes();
+
     private record FileKey(ByteString source, long sizeBytes) {}
+
+    /** What the footer of one file says about the columns of the table. */
+    private record FileColumns(
+            ColumnMapping mapping, Map<Column, SourceStatistics.ColumnSummary> summaries, long rowCount) {
+        SourceStatistics.ColumnSummary summarizeColumn(Column column) {
+            SourceStatistics.ColumnSummary summary = summaries.get(column);
+            return summary != null ? summary : new SourceStatistics.ColumnSummary(ValueBounds.ONLY_NULL, rowCount);
+        }
+    }
 
     private final RefreshContext context;
     private final ExternalDefinition definition;
@@ -60,6 +74,9 @@ public final class ParquetTree implements TableSource {
     private final PartitionPath.ValueParser valueParser;
     private final Map<FileKey, ObjectInfo> objectsByKey = new LinkedHashMap<>();
     private final Interner<ColumnMapping> mappings = Interner.newStrongInterner();
+
+    /** Whether the present files have values of a column that this refresh replaces. */
+    private boolean hasReplacedValues;
 
     /** Blocks while it lists the tree. */
     public ParquetTree(
@@ -93,6 +110,7 @@ public final class ParquetTree implements TableSource {
     @Override
     public Shape describeShape(@Nullable TableMetadata table) {
         if (table == null) {
+            AddedFile.checkCount(objectsByKey.size());
             if (objectsByKey.isEmpty()) {
                 throw new NyalaException(SqlState.UNDEFINED_FILE, "location \"" + root + "\" has no data files");
             }
@@ -103,9 +121,7 @@ public final class ParquetTree implements TableSource {
         List<Column> columns = new ArrayList<>(table.getColumns());
         Collection<ObjectInfo> newObjects = listNewObjects(table);
         if (!newObjects.isEmpty() && !definition.isEnabled(ExternalDefinition.HAS_DECLARED_COLUMNS)) {
-            List<Column> inferred = inference
-                    .apply(new TreeDescription(readSchemas(newObjects), List.of()))
-                    .columns();
+            List<Column> inferred = new ArrayList<>(inferColumns(newObjects));
             Map<Column, Integer> indexes =
                     ColumnMatcher.matchNames(inferred.stream().map(Column::name).toList(), columns);
             for (Map.Entry<Column, Integer> match : new LinkedHashMap<>(indexes).entrySet()) {
@@ -118,6 +134,21 @@ public final class ParquetTree implements TableSource {
                             .accept(
                                     "column \"%s\" had no values, so it is replaced by a last column of type %s, without its grants"
                                             .formatted(column.name(), newType));
+                } else if (!column.type().children().isEmpty()
+                        && ColumnChanges.hasRetypedTextPart(column.type(), newType)) {
+                    // The inference fails if the text has values.
+                    List<Column> allColumns = inferColumns(objectsByKey.values());
+                    Column replacement = allColumns.get(Objects.requireNonNull(ColumnMatcher.matchNames(
+                                    allColumns.stream().map(Column::name).toList(), List.of(column))
+                            .get(column)));
+                    inferred.set(match.getValue(), replacement);
+                    columns.remove(column);
+                    indexes.remove(column);
+                    hasReplacedValues = true;
+                    context.warningSink()
+                            .accept(
+                                    "a part of column \"%s\" had no values, so it is replaced by a last column of type %s, without its grants"
+                                            .formatted(column.name(), replacement.type()));
                 }
             }
             indexes.forEach((column, index) -> {
@@ -149,24 +180,65 @@ public final class ParquetTree implements TableSource {
         if (objectsByKey.isEmpty()) {
             context.warningSink().accept("location \"" + root + "\" has no data files, so the table is empty");
         }
+        Map<Long, ObjectInfo> outdatedObjects = hasReplacedValues
+                        || !RefreshState.readState(table).sourceState().equals(STATE)
+                ? findOutdatedFiles(table, layout, statistics)
+                : Map.of();
+        List<ObjectInfo> addedObjects = Stream.concat(listNewObjects(table).stream(), outdatedObjects.values().stream())
+                .toList();
+        AddedFile.checkCount(addedObjects.size());
+        List<AddedFile> addedFiles = context.mapConcurrently(
+                addedObjects,
+                object -> readFooter(object, footer -> {
+                    try {
+                        return describeFile(object, matchFooter(footer, layout), layout, statistics);
+                    } catch (NyalaException e) {
+                        throw e.getHint() != null
+                                ? e
+                                : e.withHint(
+                                        "Move the file out of the tree, or create the table again with types that fit all files.");
+                    }
+                }));
+        if (!definition.isEnabled(ExternalDefinition.HAS_DECLARED_COLUMNS)
+                && (!addedObjects.isEmpty()
+                        || !RefreshState.readState(table).sourceState().equals(STATE))) {
+            DirectorySpellings.checkPaths(
+                    objectsByKey.values().stream().map(this::getPathInTree), layout.partitionKey(), valueParser);
+        }
         return new Difference(
                 table.streamFiles()
-                        .filter(file -> !objectsByKey.containsKey(getKey(file)))
+                        .filter(file ->
+                                !objectsByKey.containsKey(getKey(file)) || outdatedObjects.containsKey(file.fileId()))
                         .map(DataFile::fileId)
                         .toList(),
-                context.mapConcurrently(
-                        listNewObjects(table),
-                        object -> readFooter(object, footer -> {
-                            try {
-                                return describeFile(object, footer, layout, statistics);
-                            } catch (NyalaException e) {
-                                throw e.getHint() != null
-                                        ? e
-                                        : e.withHint(
-                                                "Move the file out of the tree, or create the table again with types that fit all files.");
-                            }
-                        })),
-                ByteString.EMPTY);
+                addedFiles,
+                STATE);
+    }
+
+    /** Reads the footers of the present files. Returns, by file id, those whose entries differ from what they give now. */
+    private Map<Long, ObjectInfo> findOutdatedFiles(
+            TableMetadata table, WriteLayout layout, SourceStatistics statistics) {
+        Map<Long, ObjectInfo> objectsByFileId = new ConcurrentSkipListMap<>();
+        context.mapConcurrently(TableSource.streamEntries(table).toList(), entry -> {
+            ObjectInfo object = objectsByKey.get(getKey(entry.file()));
+            return object == null
+                    || readFooter(object, footer -> {
+                        FileColumns columns = matchFooter(footer, layout);
+                        if (!columns.mapping.equals(
+                                        table.getColumnMapping(entry.file().columnMappingId()))
+                                || !statistics.hasCurrentBounds(entry.attributes(), columns::summarizeColumn)) {
+                            objectsByFileId.put(entry.file().fileId(), object);
+                        }
+                        return true;
+                    });
+        });
+        return objectsByFileId;
+    }
+
+    private List<Column> inferColumns(Collection<ObjectInfo> objects) {
+        return inference
+                .apply(new TreeDescription(readSchemas(objects), List.of()))
+                .columns();
     }
 
     /** Whether column is text only because each remaining file of table lacks it or has Parquet's null type. */
@@ -239,8 +311,7 @@ public final class ParquetTree implements TableSource {
         });
     }
 
-    private AddedFile describeFile(
-            ObjectInfo object, ParquetFooter footer, WriteLayout layout, SourceStatistics statistics) {
+    private FileColumns matchFooter(ParquetFooter footer, WriteLayout layout) {
         Map<Column, FileColumn.Supported> matches =
                 ColumnMatcher.matchColumns(footer.schema(), layout.columns(), coverage);
         Map<Column, SourceStatistics.ColumnSummary> summaries = new HashMap<>();
@@ -260,15 +331,18 @@ public final class ParquetTree implements TableSource {
                 }
             }
         });
-        long rowCount = footer.getRowCount();
-        SourceStatistics.ColumnSummary absent = new SourceStatistics.ColumnSummary(ValueBounds.ONLY_NULL, rowCount);
+        return new FileColumns(mappings.intern(new ColumnMapping(names)), summaries, footer.getRowCount());
+    }
+
+    private AddedFile describeFile(
+            ObjectInfo object, FileColumns columns, WriteLayout layout, SourceStatistics statistics) {
         return new AddedFile(
                 encodeSource(object),
                 object.sizeBytes(),
-                rowCount,
-                mappings.intern(new ColumnMapping(names)),
-                parsePartitionValues(object, layout, summaries),
-                statistics.addFile(rowCount, layout.boundColumnIds(), column -> summaries.getOrDefault(column, absent)),
+                columns.rowCount,
+                columns.mapping,
+                parsePartitionValues(object, layout, columns.summaries),
+                statistics.addFile(columns.rowCount, layout.boundColumnIds(), columns::summarizeColumn),
                 new RoaringBitmap());
     }
 

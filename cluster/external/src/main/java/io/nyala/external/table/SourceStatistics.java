@@ -85,15 +85,30 @@ public final class SourceStatistics {
     /** Counts a file, and returns its bounds of boundColumnIds. */
     public FileAttributes addFile(
             long rowCount, List<Integer> boundColumnIds, Function<Column, ColumnSummary> summarizer) {
-        BoundsCollector collector = new BoundsCollector(columns, boundColumnIds);
-        for (int index = 0; index < columns.size(); index++) {
-            Column column = columns.get(index);
+        for (Column column : columns) {
             ColumnSummary summary = summarizer.apply(column);
-            if (boundColumnIds.contains(column.id())) {
-                collector.addBounds(index, summary.bounds);
-            }
             totalsByColumnId.merge(
                     column.id(), new Totals(summary.bounds, rowCount, summary.nullCount), Totals::mergeTotals);
+        }
+        return computeBounds(boundColumnIds, summarizer);
+    }
+
+    /** Whether the bounds in the attributes of a file are those that addFile derives. */
+    public boolean hasCurrentBounds(FileAttributes attributes, Function<Column, ColumnSummary> summarizer) {
+        List<Integer> storedIds =
+                BoundColumns.listStoredColumnIds(attributes).boxed().toList();
+        return attributes
+                .toMap()
+                .entrySet()
+                .containsAll(computeBounds(storedIds, summarizer).toMap().entrySet());
+    }
+
+    private FileAttributes computeBounds(List<Integer> boundColumnIds, Function<Column, ColumnSummary> summarizer) {
+        BoundsCollector collector = new BoundsCollector(columns, boundColumnIds);
+        for (int index = 0; index < columns.size(); index++) {
+            if (boundColumnIds.contains(columns.get(index).id())) {
+                collector.addBounds(index, summarizer.apply(columns.get(index)).bounds);
+            }
         }
         return collector.build();
     }

@@ -12,7 +12,7 @@ import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileOrigin;
-import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ForeignFooters;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.ReadOptions;
 import io.nyala.parquet.footer.RowGroup;
@@ -67,7 +67,7 @@ final class FileInspector {
     private FileInspector(ParquetInput input, int featureLevel) {
         this.featureLevel = featureLevel;
         this.input = input;
-        footer = FooterParser.readFooter(input);
+        footer = ForeignFooters.readFooter(input);
     }
 
     /** @param excludedNames as in ColumnCoverage */

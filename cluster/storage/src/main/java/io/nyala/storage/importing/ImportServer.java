@@ -8,7 +8,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.footer.FileSchema;
-import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ForeignFooters;
 import io.nyala.parquet.footer.UnannotatedStrings;
 import io.nyala.rpc.Connection;
 import io.nyala.storage.disk.StorageErrors;
@@ -231,7 +231,7 @@ public final class ImportServer {
         Map<FileSchema, Integer> firstIndexes = new ConcurrentHashMap<>();
         runInParallel(files, client, (file, index) -> {
             try (ChannelInput input = new ChannelInput(file.path())) {
-                firstIndexes.merge(UnannotatedStrings.inferSchema(FooterParser.readFooter(input)), index, Math::min);
+                firstIndexes.merge(UnannotatedStrings.inferSchema(ForeignFooters.readFooter(input)), index, Math::min);
             } catch (NyalaException e) {
                 throw StorageErrors.addFileName(pathFormatter.apply(file.path()), e);
             }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -129,7 +130,7 @@ public final class TableFormats {
     }
 
     /** Throws if directory is the root of such a tree. */
-    static void checkDirectory(Path directory) throws IOException {
+    public static void checkDirectory(Path directory) throws IOException {
         checkDirectory(directory.toString(), new Entries() {
             @Override
             public boolean hasEntry(String name) throws IOException {

@@ -11,16 +11,15 @@ import io.nyala.vector.Int128Vector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.StructVector;
+import io.nyala.vector.ValueRanges;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.InternalChars;
-import io.nyala.vector.type.Interval;
 import io.nyala.vector.type.Names;
 import io.nyala.vector.type.TypeKind;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigInteger;
 import java.nio.ByteOrder;
-import java.time.LocalDate;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -28,9 +27,7 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Checks what the rest of the engine assumes about stored values, and a file from elsewhere does not guarantee. */
 public final class ValueValidator {
-    private static final long MIN_DATE = LocalDate.of(-4713, 11, 24).toEpochDay();
-    private static final long MAX_DATE = LocalDate.of(5_874_897, 12, 31).toEpochDay();
-    private static final long MAX_TIMESTAMP = LocalDate.of(294_247, 1, 1).toEpochDay() * Interval.MICROS_PER_DAY - 1;
+
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final JsonFactory JSON_FACTORY = new JsonFactory();
 
@@ -84,22 +81,8 @@ public final class ValueValidator {
     }
 
     private static void validateLongs(String name, DataType type, LongVector vector) {
-        long maximum = switch (type.kind()) {
-            case SMALLINT -> Short.MAX_VALUE;
-            case NUMERIC -> Math.powExact(10L, type.precision()) - 1;
-            case OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> Integer.toUnsignedLong(-1);
-            case DATE -> MAX_DATE;
-            case TIME -> Interval.MICROS_PER_DAY;
-            case TIMESTAMP, TIMESTAMPTZ -> MAX_TIMESTAMP;
-            default -> Long.MAX_VALUE;
-        };
-        long minimum = switch (type.kind()) {
-            case NUMERIC -> -maximum;
-            case DATE -> MIN_DATE;
-            case TIME, OID, REGCLASS, REGTYPE, REGNAMESPACE, REGPROC -> 0;
-            case TIMESTAMP, TIMESTAMPTZ -> MIN_DATE * Interval.MICROS_PER_DAY;
-            default -> -maximum - 1;
-        };
+        long maximum = ValueRanges.getMaximum(type);
+        long minimum = ValueRanges.getMinimum(type);
         long[] values = vector.values();
         for (int row = 0; maximum < Long.MAX_VALUE && row < vector.size(); row++) {
             if ((values[row] < minimum || values[row] > maximum) && !vector.isNull(row)) {

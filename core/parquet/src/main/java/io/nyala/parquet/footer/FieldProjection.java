@@ -3,6 +3,7 @@ package io.nyala.parquet.footer;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.parquet.ParquetFormatException;
+import io.nyala.vector.type.DataType;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields the column, and then the fields of its structs and the keys and values of its maps
  */
 public record FieldProjection(List<Field> fields) {
+    private static final int UUID_BYTES = 16;
     /**
      * @param parentId the enclosing field; the element of a list is no field
      * @param fileNames the names that identify the field in a file without field ids
@@ -94,7 +96,10 @@ public record FieldProjection(List<Field> fields) {
                     children.stream().map(Field::name).toList(),
                     projected);
         }
-        return column;
+        return column.replaceScalars(leaf ->
+                leaf.scalar().type().equals(DataType.BYTEA) && leaf.scalar().valueBytes() == UUID_BYTES
+                        ? leaf.scalar().withFormat(PhysicalFormat.FIXED_16, DataType.BYTEA)
+                        : leaf.scalar());
     }
 
     private static @Nullable FileColumn findChild(

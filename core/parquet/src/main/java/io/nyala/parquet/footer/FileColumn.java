@@ -191,6 +191,10 @@ public sealed interface FileColumn {
                     isUnconstrainedNumeric);
         }
 
+        public ScalarType withFormat(PhysicalFormat newFormat, DataType newType) {
+            return new ScalarType(physicalType, valueBytes, newFormat, newType, decimalScale);
+        }
+
         ScalarType markAsMonthCount() {
             return new ScalarType(
                     physicalType, valueBytes, format, type, decimalScale, null, null, false, true, null, false);

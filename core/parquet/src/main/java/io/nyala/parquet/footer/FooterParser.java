@@ -38,6 +38,7 @@ public final class FooterParser {
     private final FileMetaData metadata;
     private final FileSchema schema;
     private final FileOrigin origin;
+    private final StatisticsDefects defects;
     private final long dataEnd;
     private final boolean boundsExcludeNaN;
     private final boolean usesBloomFilters;
@@ -57,6 +58,7 @@ public final class FooterParser {
         Map<String, String> keyValues = readKeyValues(metadata);
         schema = SCHEMAS.intern(SchemaParser.parseSchema(metadata.getSchema(), keyValues));
         origin = ORIGINS.intern(FileOrigin.parseOrigin(metadata, keyValues));
+        defects = new StatisticsDefects(metadata);
         hasSignedOrder = new boolean[schema.chunkCount()];
         for (FileColumn column : schema.columns()) {
             if (column instanceof FileColumn.Supported supported) {
@@ -70,9 +72,14 @@ public final class FooterParser {
     }
 
     public static ParquetFooter readFooter(ParquetInput input, boolean usesBloomFilters) {
+        ByteWindow window = new ByteWindow();
+        return parseFooter(input, window, readLength(input, window), usesBloomFilters);
+    }
+
+    /** Returns the size of the footer in bytes. */
+    static int readLength(ParquetInput input, ByteWindow window) {
         long tailPosition = input.getSizeBytes() - TAIL_BYTES;
         checkFormat(tailPosition >= Integer.BYTES, "it is shorter than the smallest Parquet file");
-        ByteWindow window = new ByteWindow();
         input.loadWindow(window, tailPosition, TAIL_BYTES);
         int length = LittleEndian.getInt(window.getBytes(), window.getIndex(tailPosition));
         int magic = LittleEndian.getInt(window.getBytes(), window.getIndex(tailPosition) + Integer.BYTES);
@@ -80,7 +87,11 @@ public final class FooterParser {
         checkFormat(magic == MAGIC, "it does not end with \"PAR1\", so it is truncated or has another format");
         checkFormat(length > 0 && length <= tailPosition - Integer.BYTES, "the footer is longer than the file");
         checkFormat(length <= MAX_METADATA_BYTES, "the footer exceeds 64 MiB");
-        long position = tailPosition - length;
+        return length;
+    }
+
+    static ParquetFooter parseFooter(ParquetInput input, ByteWindow window, int length, boolean usesBloomFilters) {
+        long position = input.getSizeBytes() - TAIL_BYTES - length;
         if (!window.containsRange(position, length)) {
             input.loadWindow(window, position, length);
         }
@@ -148,11 +159,15 @@ public final class FooterParser {
         checkFormat(isInFile(position, column.getTotal_compressed_size()), "a column chunk lies outside the file");
         Statistics statistics = column.isSetStatistics() ? column.getStatistics() : new Statistics();
         // An order that this release does not know is an empty union.
-        boolean hasKnownOrder = chunkIndex < metadata.getColumn_ordersSize()
-                ? metadata.getColumn_orders().get(chunkIndex).isSet()
-                : hasSignedOrder[chunkIndex];
+        boolean hasKnownOrder = !defects.hasWrongBounds(chunkIndex)
+                && (chunkIndex < metadata.getColumn_ordersSize()
+                        ? metadata.getColumn_orders().get(chunkIndex).isSet()
+                        : hasSignedOrder[chunkIndex]);
         boolean hasBounds = hasKnownOrder && statistics.isSetMin_value() && statistics.isSetMax_value();
-        boolean hasOldBounds = hasSignedOrder[chunkIndex] && statistics.isSetMin() && statistics.isSetMax();
+        boolean hasOldBounds = !defects.hasWrongBounds(chunkIndex)
+                && hasSignedOrder[chunkIndex]
+                && statistics.isSetMin()
+                && statistics.isSetMax();
         boolean hasOffsetIndex = isInFile(chunk.getOffset_index_offset(), chunk.getOffset_index_length())
                 && chunk.getOffset_index_length() <= MAX_METADATA_BYTES;
         boolean hasIndex = hasKnownOrder
@@ -165,7 +180,7 @@ public final class FooterParser {
                 column.getTotal_uncompressed_size(),
                 Math.clamp(column.getNum_values(), 0, 1L << 48),
                 column.getCodec(),
-                statistics.isSetNull_count() ? statistics.getNull_count() : -1,
+                defects.getNullCount(chunkIndex, statistics),
                 hasBounds || hasOldBounds
                         ? limitBound(hasBounds ? statistics.getMin_value() : statistics.getMin())
                         : null,

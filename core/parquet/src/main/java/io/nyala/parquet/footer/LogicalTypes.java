@@ -7,6 +7,7 @@ import io.nyala.parquet.FormatExtensions;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
+import java.util.UUID;
 import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
@@ -103,8 +104,10 @@ final class LogicalTypes {
             case TIME_MICROS -> createTime(NATIVE);
             case TIMESTAMP_MILLIS -> createType(Type.INT64, PhysicalFormat.MILLISECONDS, DataType.TIMESTAMPTZ);
             case TIMESTAMP_MICROS -> createType(Type.INT64, NATIVE, DataType.TIMESTAMPTZ);
-            case INT_8, UINT_8, INT_16 -> createInteger(new IntType((byte) 16, true));
-            case UINT_16, INT_32 -> createInteger(new IntType((byte) 32, true));
+            case INT_8, INT_16 -> createInteger(new IntType((byte) 16, true));
+            case UINT_8 -> createInteger(new IntType((byte) 8, false));
+            case UINT_16 -> createInteger(new IntType((byte) 16, false));
+            case INT_32 -> createInteger(new IntType((byte) 32, true));
             case UINT_32 -> createInteger(new IntType((byte) 32, false));
             case INT_64 -> createInteger(new IntType((byte) 64, true));
             case UINT_64 -> createInteger(new IntType((byte) 64, false));
@@ -128,8 +131,11 @@ final class LogicalTypes {
     private @Nullable ScalarType createInteger(IntType type) {
         boolean isSigned = type.isIsSigned();
         return switch (type.getBitWidth()) {
-            case 8 -> createType(Type.INT32, NATIVE, DataType.SMALLINT);
-            case 16 -> createType(Type.INT32, NATIVE, isSigned ? DataType.SMALLINT : DataType.INTEGER);
+            case 8 -> createType(Type.INT32, isSigned ? NATIVE : PhysicalFormat.UNSIGNED_8, DataType.SMALLINT);
+            case 16 ->
+                isSigned
+                        ? createType(Type.INT32, NATIVE, DataType.SMALLINT)
+                        : createType(Type.INT32, PhysicalFormat.UNSIGNED_16, DataType.INTEGER);
             case 32 ->
                 isSigned
                         ? createType(Type.INT32, NATIVE, DataType.INTEGER)

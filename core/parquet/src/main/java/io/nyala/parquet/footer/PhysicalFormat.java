@@ -4,6 +4,9 @@ package io.nyala.parquet.footer;
 public enum PhysicalFormat {
     /** No conversion is needed. */
     NATIVE,
+    /** An INT32 of which some Java writers extend the sign. */
+    UNSIGNED_8,
+    UNSIGNED_16,
     UNSIGNED_32,
     UNSIGNED_64,
     MILLISECONDS,
@@ -14,6 +17,8 @@ public enum PhysicalFormat {
     BINARY_DECIMAL,
     FLOAT_16,
     UUID,
+    /** Sixteen bytes without an annotation, which are a UUID if the schema of their Iceberg table says so. */
+    FIXED_16,
     /** Months, days and milliseconds, each in 4 bytes. */
     INTERVAL_12,
     /** See FormatExtensions. */

@@ -40,6 +40,7 @@ final class LogicalValues {
     static FlatVector decodeValues(ScalarType scalar, FlatVector physical, boolean requiresExactValues) {
         if (requiresExactValues) {
             checkMicroseconds(scalar, physical);
+            checkUnsignedRange(scalar, physical);
         }
         FlatVector values = decodeFormat(scalar, physical);
         ZoneId zone = scalar.hybridCalendarZone();
@@ -60,6 +61,33 @@ final class LogicalValues {
         return values;
     }
 
+    /** Returns the greatest value of an unsigned 8-bit or 16-bit integer, or 0 for another type. */
+    static long getUnsignedMaximum(ScalarType scalar) {
+        return scalar.format() == PhysicalFormat.UNSIGNED_8
+                ? 0xFF
+                : scalar.format() == PhysicalFormat.UNSIGNED_16 ? 0xFFFF : 0;
+    }
+
+    private static void checkUnsignedRange(ScalarType scalar, FlatVector physical) {
+        long maximum = getUnsignedMaximum(scalar);
+        for (int row = 0; maximum > 0 && row < physical.size(); row++) {
+            long value = ((LongVector) physical).values()[row];
+            if (value < 0 || value > maximum) {
+                throw new InexactValueException(
+                        "an unsigned integer of %d bits is stored as %d; rounding reads it as %d"
+                                .formatted(Long.bitCount(maximum), value, value & maximum));
+            }
+        }
+    }
+
+    private static LongVector maskIntegers(ScalarType scalar, LongVector vector) {
+        long mask = getUnsignedMaximum(scalar);
+        for (int row = 0; row < vector.size(); row++) {
+            vector.values()[row] &= mask;
+        }
+        return vector;
+    }
+
     private static void checkMicroseconds(ScalarType scalar, FlatVector physical) {
         boolean hasNanoseconds = scalar.format() == PhysicalFormat.NANOSECONDS
                 || scalar.format() == PhysicalFormat.INT96_TIMESTAMP
@@ -78,7 +106,8 @@ final class LogicalValues {
     private static FlatVector decodeFormat(ScalarType scalar, FlatVector physical) {
         DataType type = scalar.type();
         return switch (scalar.format()) {
-            case NATIVE -> physical;
+            case NATIVE, FIXED_16 -> physical;
+            case UNSIGNED_8, UNSIGNED_16 -> maskIntegers(scalar, (LongVector) physical);
             case UNSIGNED_32, MILLISECONDS, NANOSECONDS -> scaleIntegers(scalar, (LongVector) physical);
             case UNSIGNED_64 ->
                 new Int128Vector(((LongVector) physical).values(), new long[physical.size()], null, physical.size());

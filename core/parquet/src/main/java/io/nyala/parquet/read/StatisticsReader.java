@@ -11,8 +11,8 @@ import io.nyala.parquet.footer.FileColumn.ScalarType;
 import io.nyala.parquet.footer.PhysicalFormat;
 import io.nyala.parquet.footer.ThriftReader;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.ValueBounds;
-import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnIndex;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageLocation;
@@ -32,10 +33,14 @@ final class StatisticsReader {
     /** The other formats have no defined order, or one that some writers implemented wrongly. */
     private static final Set<PhysicalFormat> ORDERED_FORMATS = EnumSet.of(
             PhysicalFormat.NATIVE,
+            PhysicalFormat.UNSIGNED_8,
+            PhysicalFormat.UNSIGNED_16,
             PhysicalFormat.UNSIGNED_32,
             PhysicalFormat.UNSIGNED_64,
             PhysicalFormat.MILLISECONDS,
             PhysicalFormat.NANOSECONDS);
+
+    private static final int NANOS_PER_MICRO = 1000;
 
     private final FileColumn.Leaf column;
     private final DataType type;
@@ -86,7 +91,7 @@ final class StatisticsReader {
             if ((page == 0 && firstRow != 0) || endRow < firstRow || endRow > rowCount) {
                 return List.of();
             }
-            long nullCount = index.getNull_countsSize() == pageCount
+            long nullCount = index.getNull_countsSize() == pageCount && chunk.nullCount() >= 0
                     ? index.getNull_counts().get(page)
                     : -1;
             ValueBounds bounds;
@@ -107,14 +112,15 @@ final class StatisticsReader {
 
     private ValueBounds createBounds(
             ColumnChunk chunk, byte @Nullable [] minimumBytes, byte @Nullable [] maximumBytes, long nullCount) {
-        Object minimum = decodeBound(minimumBytes);
-        Object maximum = decodeBound(maximumBytes);
-        if (minimum == null || maximum == null || Values.compareValues(minimum, maximum) > 0 || isReordered(minimum)) {
+        ValueBounds bounds = ValueBounds.ofStatistics(
+                type, decodeBound(minimumBytes, false), decodeBound(maximumBytes, true), nullCount != 0);
+        Object minimum = bounds.minimum();
+        if (minimum != null && isReordered(minimum)) {
             return new ValueBounds(null, null, nullCount != 0, true);
         }
         // Float bounds may leave out NaN, which SQL orders above every number.
-        boolean isFloat = column.scalar().type().kind().isFloatingPoint();
-        return new ValueBounds(minimum, isFloat && !chunk.boundsExcludeNaN() ? null : maximum, nullCount != 0, true);
+        boolean mayOmitNaN = column.scalar().type().kind().isFloatingPoint() && !chunk.boundsExcludeNaN();
+        return mayOmitNaN ? new ValueBounds(minimum, null, nullCount != 0, true) : bounds;
     }
 
     /** Rebasing timestamps from the hybrid calendar does not keep their order where the offsets or leap days differ. */
@@ -124,7 +130,7 @@ final class StatisticsReader {
                 && (Long) minimum < HybridCalendar.FIRST_COMMON_MICROS;
     }
 
-    private @Nullable Object decodeBound(byte @Nullable [] bytes) {
+    private @Nullable Object decodeBound(byte @Nullable [] bytes, boolean isMaximum) {
         ScalarType scalar = column.scalar();
         if (bytes == null || !ORDERED_FORMATS.contains(scalar.format()) || type.kind() == TypeKind.CHAR) {
             return null;
@@ -139,6 +145,20 @@ final class StatisticsReader {
                 .readValues(1)
                 .toFlat();
         try {
+            long unsignedMaximum = LogicalValues.getUnsignedMaximum(scalar);
+            if (physical instanceof LongVector longs
+                    && unsignedMaximum > 0
+                    && (longs.values()[0] & ~unsignedMaximum) != 0) {
+                return null;
+            } else if (physical instanceof LongVector longs
+                    && (scalar.format() == PhysicalFormat.NANOSECONDS
+                            || scalar.durationUnit() == TimeUnit.NANOSECONDS)) {
+                // A truncated bound would decide the conditions for a value that the type cannot hold.
+                long nanos = longs.values()[0];
+                longs.values()[0] = Math.multiplyExact(
+                        isMaximum ? Math.ceilDiv(nanos, NANOS_PER_MICRO) : Math.floorDiv(nanos, NANOS_PER_MICRO),
+                        NANOS_PER_MICRO);
+            }
             Object value = converter.convertValues(physical).getValue(type, 0);
             return value instanceof Double number && number.isNaN() ? null : value;
         } catch (ArithmeticException e) {

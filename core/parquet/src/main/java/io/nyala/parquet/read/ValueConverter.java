@@ -47,6 +47,9 @@ final class ValueConverter {
         if (unit != null && targetType.kind() == TypeKind.INTERVAL) {
             return new ValueConverter(source, targetType, vector -> convertDurations(vector, unit), false);
         }
+        if (source.format() == PhysicalFormat.FIXED_16 && targetType.kind() == TypeKind.UUID) {
+            return new ValueConverter(source.withFormat(PhysicalFormat.UUID, targetType), targetType, IDENTITY, false);
+        }
         UnaryOperator<FlatVector> widening =
                 source.format() == PhysicalFormat.ALWAYS_NULL ? IDENTITY : findWidening(source.type(), targetType);
         return widening == null ? null : new ValueConverter(source, targetType, widening, false);

@@ -8,7 +8,7 @@ import io.nyala.function.text.TextFormat;
 import io.nyala.metadata.column.Column;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
-import io.nyala.parquet.footer.FooterParser;
+import io.nyala.parquet.footer.ForeignFooters;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.WriterZone;
 import io.nyala.parquet.read.ColumnReader;
@@ -56,7 +56,7 @@ final class ParquetRowConverter implements AutoCloseable {
                 statementContext.statementStartMicros(),
                 statementContext.sessionFunctions());
         try {
-            ParquetFooter footer = FooterParser.readFooter(input);
+            ParquetFooter footer = ForeignFooters.readFooter(input);
             Map<Column, FileColumn.Supported> matches =
                     ColumnMatcher.matchColumns(footer.schema(), columns, options.coverage());
             matches.replaceAll((column, source) -> {

@@ -90,7 +90,7 @@ final class EncodedFilter {
 
     private @Nullable ColumnReader findReader(FilterStep step, int rowCount) {
         int[] columnIndexes = step.predicate.columnIndexes();
-        return rowCount >= MIN_ROW_COUNT && columnIndexes.length == 1 && !columns[columnIndexes[0]].validatesText()
+        return rowCount >= MIN_ROW_COUNT && columnIndexes.length == 1 && !columns[columnIndexes[0]].validatesValues()
                 ? columns[columnIndexes[0]].findReader()
                 : null;
     }

@@ -17,6 +17,7 @@ import io.nyala.vector.ConstantVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.ValueBounds;
+import io.nyala.vector.ValueRanges;
 import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.util.Arrays;
@@ -43,6 +44,12 @@ final class ScanColumnSource {
     private long formerReadByteCount;
     /** Whether an external file stores the column as another type, such as binary for text, so that its values may not fit. */
     private boolean validatesText;
+
+    /** Whether the column of an external file may have values outside the range of its type. */
+    private boolean validatesRange;
+
+    /** Whether the values of the open row group are validated. */
+    private boolean validatesValues;
 
     /** The index in the file of the open row group's first row. */
     private long firstRowIndex;
@@ -90,7 +97,8 @@ final class ScanColumnSource {
             reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
             reader.setArrayPool(pool);
             readerColumn = stored;
-            validatesText = ReadOptions.requiresExactValues(options)
+            validatesRange = split.file().isExternal() && ValueRanges.isLimited(type);
+            validatesText = split.file().isExternal()
                     && !selected.getType().equals(type)
                     && type.containsKind(kind -> kind.isCharacter() || kind.isJson());
         }
@@ -126,11 +134,12 @@ final class ScanColumnSource {
         return constant == null ? reader : null;
     }
 
-    boolean validatesText() {
-        return validatesText;
+    boolean validatesValues() {
+        return validatesValues;
     }
 
     void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean readsAllRows) {
+        validatesValues = constant == null && (validatesText || (validatesRange && !isRangeProven(rowGroup)));
         if (constant == null && readsAllRows) {
             getReader().openRowGroup(input, rowGroup, false);
         } else if (constant == null) {
@@ -152,7 +161,7 @@ final class ScanColumnSource {
             return new ConstantVector(constant, selectedCount);
         }
         Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
-        if (validatesText) {
+        if (validatesValues) {
             ValueValidator.validateValues(
                     new Column(column.tableColumnId(), column.column().name(), type, false), values.toFlat());
         }
@@ -165,6 +174,12 @@ final class ScanColumnSource {
 
     long getRetainedBytes() {
         return reader == null ? 0 : reader.getRetainedBytes();
+    }
+
+    /** Bounds outside the range are unknown. */
+    private boolean isRangeProven(RowGroup rowGroup) {
+        ValueBounds bounds = getReader().getBounds(rowGroup);
+        return !bounds.mayHaveValue() || bounds.maximum() != null;
     }
 
     private void setConstant(@Nullable Object value) {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ import picocli.CommandLine.Spec;
 public final class ExportCommand implements Callable<Integer> {
     /** The limit of Linux file systems. An escaped name is ASCII. */
     private static final int MAX_DIRECTORY_NAME_LENGTH = 255;
+
+    private static final Pattern PLAIN_KEY_NAME = Pattern.compile("(?![_.])[-.\\w]+");
 
     @Spec
     private @Nullable CommandSpec spec;
@@ -114,10 +117,12 @@ public final class ExportCommand implements Callable<Integer> {
         List<List<PartitionPath.Assignment>> partitions = table.partitions();
         long rowCount = 0;
         ExportedFiles files = new ExportedFiles(connection);
-        // Spark refuses a tree that has a directory with an empty value.
+        // Spark refuses a directory with an empty value, pyarrow skips one that starts with _, and DuckDB decodes no
+        // name.
         Set<String> storedKeyNames = partitions.stream()
                 .flatMap(List::stream)
                 .filter(assignment -> "".equals(assignment.text())
+                        || !PLAIN_KEY_NAME.matcher(assignment.name()).matches()
                         || PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
                 .map(PartitionPath.Assignment::name)
                 .collect(Collectors.toSet());

@@ -95,15 +95,26 @@ final class ExportedFiles {
         }
     }
 
-    private static List<Integer> readScales(Path path) throws IOException {
+    /** Whether scalar has one of the scales. */
+    static boolean hasScale(FileColumn.ScalarType scalar) {
+        return scalar.isUnconstrainedNumeric() || scalar.format() == PhysicalFormat.NUMERIC_TEXT;
+    }
+
+    /** Returns the leaves of each column. */
+    static List<List<FileColumn.Leaf>> readLeaves(Path path) throws IOException {
         try (ChannelInput input = new ChannelInput(path)) {
             return FooterParser.readFooter(input).schema().columns().stream()
-                    .flatMap(column -> ColumnMatcher.requireSupported(column).listLeaves().stream())
-                    .map(FileColumn.Leaf::scalar)
-                    .filter(scalar -> scalar.isUnconstrainedNumeric() || scalar.format() == PhysicalFormat.NUMERIC_TEXT)
-                    .map(scalar ->
-                            scalar.isUnconstrainedNumeric() ? scalar.decimalScale() : ParquetCopyWriter.TEXT_SCALE)
+                    .map(column -> ColumnMatcher.requireSupported(column).listLeaves())
                     .toList();
         }
+    }
+
+    private static List<Integer> readScales(Path path) throws IOException {
+        return readLeaves(path).stream()
+                .flatMap(List::stream)
+                .map(FileColumn.Leaf::scalar)
+                .filter(ExportedFiles::hasScale)
+                .map(scalar -> scalar.isUnconstrainedNumeric() ? scalar.decimalScale() : ParquetCopyWriter.TEXT_SCALE)
+                .toList();
     }
 }

@@ -1,9 +1,13 @@
 package io.nyala.cli.export;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.ParquetCopyWriter;
 import io.nyala.external.export.ExportedParquet;
 import io.nyala.external.export.IcebergWriter;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
+import io.nyala.parquet.footer.FileColumn;
 import io.nyala.storage.importing.PartitionPath;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
@@ -62,11 +66,13 @@ final class IcebergExporter {
         // numerics.
         Path schemaPath = writer.createPath("schema");
         files.addFile(schemaPath, table.formatQuery(expressions.stream(), List.of()) + " LIMIT 0");
-        List<String> state = List.of(writer.getState().split(",", -1));
-        if (!state.getFirst().equals(tableId)) {
+        String exportedId = writer.getState().split(",", -1)[0];
+        String sourceName = querySourceNames(tableId).getOrDefault(tableId, "");
+        if (exportedId.equals(tableId)) {
+            files.requestScales(listExportedScales(schemaPath, readColumns(schemaPath, columnIdsByName)));
+        } else {
+            checkSameSource(exportedId, sourceName);
             writer.replaceTable(readColumns(schemaPath, columnIdsByName), table.keyNames());
-        } else if (state.size() == 1 + files.getScales().size()) {
-            files.requestScales(state.stream().skip(1).map(Integer::valueOf).toList());
         }
         do {
             writeMissingPartitions(expressions);
@@ -76,7 +82,8 @@ final class IcebergExporter {
 
         String newState =
                 tableId + files.getScales().stream().map(scale -> "," + scale).collect(Collectors.joining());
-        Path metadataFile = writer.commitFiles(unwrittenPartitionsByKey.keySet(), addedPaths, newState, retention);
+        Path metadataFile =
+                writer.commitFiles(unwrittenPartitionsByKey.keySet(), addedPaths, newState, sourceName, retention);
         return "Exported %d rows of %s in %d of its %d partitions to %s"
                 .formatted(
                         rowCount,
@@ -84,6 +91,45 @@ final class IcebergExporter {
                         addedPaths.size(),
                         addedPaths.size() + unwrittenPartitionsByKey.size(),
                         metadataFile);
+    }
+
+    /** Only a table that was created again under its name may replace the exported one. Release 0.5 recorded no name. */
+    private void checkSameSource(String exportedId, String sourceName) throws SQLException {
+        String exportedName = writer.getSourceName();
+        if (exportedName.isEmpty() && !exportedId.isEmpty()) {
+            exportedName = querySourceNames(exportedId).getOrDefault(exportedId, "");
+        }
+        if (!exportedName.isEmpty() && !exportedName.equals(sourceName)) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the directory holds the export of table %s, which that of %s would replace"
+                                    .formatted(exportedName, sourceName))
+                    .withHint("Export to a new directory, or delete this one first.");
+        }
+    }
+
+    /** Returns the qualified name of the table by its id, or nothing if there is none. */
+    private Map<String, String> querySourceNames(String tableId) throws SQLException {
+        return queryMap(
+                "SELECT c.oid, nspname || '.' || relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = "
+                        + Long.parseLong(tableId));
+    }
+
+    /** Returns the scale that each unconstrained numeric of columns has in the Iceberg table, or 0 for a new one. */
+    private List<Integer> listExportedScales(Path schemaPath, List<Column> columns) throws IOException {
+        List<List<FileColumn.Leaf>> leavesByColumn = ExportedFiles.readLeaves(schemaPath);
+        List<Integer> scales = new ArrayList<>();
+        for (int columnIndex = 0; columnIndex < columns.size(); columnIndex++) {
+            List<FileColumn.Leaf> leaves = leavesByColumn.get(columnIndex);
+            List<Integer> exportedScales =
+                    writer.listLeafScales(columns.get(columnIndex).id(), ParquetCopyWriter.TEXT_SCALE);
+            for (int index = 0; index < leaves.size(); index++) {
+                if (ExportedFiles.hasScale(leaves.get(index).scalar())) {
+                    scales.add(exportedScales.size() == leaves.size() ? exportedScales.get(index) : 0);
+                }
+            }
+        }
+        return scales;
     }
 
     private void writeMissingPartitions(List<String> expressions) throws IOException, SQLException {

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
@@ -21,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** Iceberg's own reader, and an external table, read what nyala export writes. */
 class IcebergExportTest extends LakeTestBase {
+    private int retainedHours;
+
     @BeforeAll
     static void startServers() throws IOException {
         startCluster(1, "", Map.of());
@@ -114,6 +118,57 @@ class IcebergExportTest extends LakeTestBase {
         assertThat(directory.toFile().list()).containsExactly("data");
     }
 
+    @Test
+    void numericColumnIsAddedAndDroppedWithoutANewTable() throws Exception {
+        execute("CREATE TABLE t (spare numeric, total numeric); INSERT INTO t VALUES (1, 1.5)");
+        runExport(0);
+        UUID uuid = loadTable().uuid();
+        for (String change : List.of("ADD fee numeric", "DROP spare", "DROP fee, ADD tip numeric")) {
+            execute("ALTER TABLE t " + change);
+            assertExportMatches("0 of its 1");
+            assertThat(loadTable().uuid()).isEqualTo(uuid);
+        }
+    }
+
+    @Test
+    void replacedTableStaysReadableForTheRetentionPeriod() throws Exception {
+        retainedHours = 1;
+        execute("CREATE TABLE t AS SELECT 1.5::numeric AS total");
+        runExport(0);
+        Table firstTable = loadTable();
+        for (String total : List.of("1.25", "2", "1.125", "3")) {
+            execute("UPDATE t SET total = " + total);
+            runExport(0);
+        }
+        assertThat(IcebergTables.readRows(firstTable)).containsExactly("1.5");
+        retainedHours = 0;
+        execute("UPDATE t SET total = 4");
+        runExport(0);
+        assertThat(directory.resolve("data").toFile().list()).hasSize(2);
+    }
+
+    @Test
+    void exportOfAnotherTableIsNotReplaced() throws Exception {
+        execute("CREATE TABLE other AS SELECT 1 AS id; CREATE TABLE t AS SELECT 2 AS id");
+        runExport(cluster.getSqlUrl(0), schemaName + ".other", 0);
+        assertThat(runExport(1)).contains("holds the export of table " + schemaName + ".other");
+        assertThat(IcebergTables.readRows(loadTable())).containsExactly("1");
+    }
+
+    @Test
+    void plainExportStoresAKeyWhoseDirectoryOthersMisread() throws Exception {
+        execute(
+                "CREATE TABLE t PARTITIONED BY (_day, \"a b\", site) AS SELECT 1 AS id, 2 AS _day, 3 AS \"a b\", 4 AS site");
+        Path tree = directory.resolve("tree");
+        assertThat(NyalaCommand.createCommandLine()
+                        .execute(
+                                "export", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", tree.toString()))
+                .isZero();
+        assertThat(tree.toFile().list()).containsExactly("site=4");
+        assertThat(queryDuckDb("SELECT id, _day, \"a b\", site FROM '" + tree + "/*/*.parquet'"))
+                .containsExactly("1|2|3|4");
+    }
+
     private void assertExportMatches(String... expectedTexts) throws Exception {
         assertThat(runExport(0)).contains(expectedTexts);
         assertThat(IcebergTables.readRows(loadTable()))
@@ -147,7 +202,7 @@ class IcebergExportTest extends LakeTestBase {
                         "--format",
                         "iceberg",
                         "--retain-hours",
-                        "0",
+                        Integer.toString(retainedHours),
                         directory.toString());
         assertThat(status).as(output.toString()).isEqualTo(expectedStatus);
         return output.toString();

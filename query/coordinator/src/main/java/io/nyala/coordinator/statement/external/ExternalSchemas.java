@@ -4,12 +4,21 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.derived.AutomaticRollups;
+import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.definition.CreateSchemaCommand;
 import io.nyala.coordinator.transaction.Transaction;
+import io.nyala.external.iceberg.IcebergSource;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Grant;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.ColumnGrant;
+import io.nyala.metadata.authorization.RowPolicy;
+import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
@@ -24,9 +33,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Schemas that mirror a namespace of an Iceberg catalog. A table that cannot be read is left as it is, with a warning. */
 final class ExternalSchemas {
+    private static final Logger LOG = LoggerFactory.getLogger(ExternalSchemas.class);
     private static final String OBJECT_NAME = "iceberg";
 
     /** No identifier is empty, so this savepoint hides none of the session's. */
@@ -94,24 +106,87 @@ final class ExternalSchemas {
                 if (newNames.contains(ExternalDefinition.of(table).getText(ExternalDefinition.TABLE))) {
                     keptTables.add(table);
                 } else {
-                    runOrWarn(
-                            context,
-                            table.getName(),
-                            () -> context.addChange(new Change.DropRelation(table.getId(), false)));
+                    runOrWarn(context, table.getName(), () -> dropMissingTable(context, schema, table));
                 }
             }
         }
         keptTables.forEach(table -> newNames.remove(ExternalDefinition.of(table).getText(ExternalDefinition.TABLE)));
         for (String name : newNames) {
+            MetadataSnapshot snapshot = context.getScope().getSnapshot();
             runOrWarn(context, name, () -> {
                 try (TableRefresher refresher = new TableRefresher(
                         context, definition.withProperties(Map.of(ExternalDefinition.TABLE, name)))) {
-                    refresher.createTable(
+                    int tableId = refresher.createTable(
                             new QualifiedName(List.of(schema.name(), Names.normalizeName(name)), 0), List.of(), null);
+                    withholdGrantsOfRenamedTable(context, snapshot, tableId);
                 }
             });
         }
         return keptTables;
+    }
+
+    /** A table that returns would be created with the default privileges alone, so one with other restrictions is kept. */
+    private static void dropMissingTable(StatementContext context, Schema schema, TableMetadata table) {
+        try (TableRefresher refresher = new TableRefresher(context, ExternalDefinition.of(table))) {
+            if (refresher.isInCatalog()) {
+                throw new NyalaException(SqlState.DATA_EXCEPTION, "the Iceberg catalog has it, but does not list it");
+            }
+        }
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        if (isRestricted(snapshot, table)
+                || snapshot.getObjects().listChildren(table.getId()).stream()
+                        .anyMatch(object -> !AutomaticRollups.isAutomatic(object))) {
+            throw new NyalaException(
+                    SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "the Iceberg catalog no longer has it, but only DROP TABLE discards its row security, restricted privileges or rollups");
+        }
+        context.addChange(new Change.DropRelation(table.getId(), false));
+        String message = "dropping table \"%s.%s\", which the Iceberg catalog no longer has"
+                .formatted(schema.name(), table.getName());
+        LOG.info("A refresh is {}", message);
+        context.getSession().sendNotice(Notice.ofInformation(message));
+    }
+
+    /** The rows of a restricted table must not become readable under another name. */
+    private static void withholdGrantsOfRenamedTable(
+            StatementContext context, MetadataSnapshot formerSnapshot, int tableId) {
+        MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        TableMetadata table = snapshot.findTable(tableId).orElseThrow();
+        List<Grant> grants = snapshot.getGrants(tableId).stream()
+                .filter(grant -> grant.granteeId() != table.getOwnerId())
+                .toList();
+        String uuid = IcebergSource.readTableUuid(table);
+        if (!grants.isEmpty()
+                && formerSnapshot
+                        .getTables()
+                        .anyMatch(other -> other.isExternal()
+                                && ExternalDefinition.of(other).isIceberg()
+                                && IcebergSource.readTableUuid(other).equals(uuid)
+                                && isRestricted(formerSnapshot, other))) {
+            context.addChanges(grants.stream()
+                    .map(grant ->
+                            new Change.SetPrivileges(tableId, grant.granteeId(), Set.of(grant.privilege()), false))
+                    .toList());
+            String message = "table \"%s\" gets no default privileges, since its rows are restricted under another name"
+                    .formatted(table.getName());
+            LOG.info("The new {}", message);
+            context.getSession().sendNotice(Notice.ofWarning(SqlState.INSUFFICIENT_PRIVILEGE, message));
+        }
+    }
+
+    /** Whether a role may have less access to table than the default privileges of a superuser would give it to a new one. */
+    private static boolean isRestricted(MetadataSnapshot snapshot, TableMetadata table) {
+        List<Grant> grants = snapshot.getGrants(table.getId());
+        return RowSecurity.readFrom(table).isEnabled()
+                || !RowPolicy.listPolicies(snapshot, table.getId()).isEmpty()
+                || !ColumnGrant.listGrants(table).isEmpty()
+                || snapshot.getRoles().stream()
+                        .filter(Role::superuser)
+                        .flatMap(role -> DefaultPrivilege.listEntries(snapshot, role).stream())
+                        .anyMatch(entry -> (entry.schemaId() == DefaultPrivilege.ALL_SCHEMAS
+                                        || entry.schemaId() == table.getSchemaId())
+                                && entry.grant().privilege() == Privilege.SELECT
+                                && !grants.contains(entry.grant()));
     }
 
     private static void runOrWarn(StatementContext context, String tableName, Runnable action) {

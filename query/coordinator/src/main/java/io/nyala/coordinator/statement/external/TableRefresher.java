@@ -57,10 +57,12 @@ final class TableRefresher implements AutoCloseable {
     }
 
     /**
+     * Returns the id of the new table.
+     *
      * @param declaredColumns empty if the source determines the columns. Those of a dump may be only the initial ones
      * @param declaredKey null if the source determines the partition key
      */
-    void createTable(QualifiedName name, List<Column> declaredColumns, @Nullable List<String> declaredKey) {
+    int createTable(QualifiedName name, List<Column> declaredColumns, @Nullable List<String> declaredKey) {
         TableSource source = runCancellable(() -> openSource(false));
         TableSource.Shape shape = runCancellable(() -> declaredColumns.isEmpty()
                 ? source.describeShape(null)
@@ -80,6 +82,7 @@ final class TableRefresher implements AutoCloseable {
             refreshColumns(context.getScope().getSnapshot().findTable(tableId).orElseThrow(), source);
         }
         refreshFiles(tableId, source, true);
+        return tableId;
     }
 
     /** Returns whether it has added any change. */
@@ -95,6 +98,10 @@ final class TableRefresher implements AutoCloseable {
             context.addRefreshChanges(changes);
         }
         return !changes.isEmpty();
+    }
+
+    boolean isInCatalog() {
+        return runCancellable(() -> IcebergCatalogs.hasTable(refresh.getStores(), definition));
     }
 
     List<String> listNamespaceTables() {

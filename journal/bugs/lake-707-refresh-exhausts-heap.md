@@ -1,0 +1,13 @@
+# lake-707: a wide Iceberg table or large footers filled the heap
+
+**Found by** a model tester of the connectors.
+
+**Symptom.** With 600 MB, a refresh of 40,000 files of 100 columns, or of 128 files with footers of 3.4 MB, stalled or ended the worker.
+
+**Cause.** Limits counted entries. Iceberg's planner queues 30,000 entries with the metrics of all columns, and 64 footers were parsed at once.
+
+**Fix.** The planner runs without metrics. A second pass streams the manifests of the new files, four at a time, and keeps only their bounds. `ForeignFooters` charges 12 times a footer's length to a budget before it reads it, for refreshes, scans of external files, imports and `COPY`. A footer above the budget is parsed alone, and one that needs over half of the heap is refused. A refresh that adds more files than a third of the heap holds fails with 54000.
+
+**Test.** `ForeignValuesTest.largeFootersFitTheHeap` and `IcebergEntriesTest.metricsOfAWideTableFitTheHeap`.
+
+**Cost.** Manifests with new files are read twice. The limit on added files is per refresh, so several very large refreshes on one worker can still exceed the heap together.

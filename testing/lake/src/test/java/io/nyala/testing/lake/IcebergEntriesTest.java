@@ -1,0 +1,222 @@
+package io.nyala.testing.lake;
+
+import static io.nyala.testing.lake.IcebergTables.appendRow;
+import static io.nyala.testing.lake.IcebergTables.createRecord;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a refresh derives from defaults, partitions and metrics, and what it keeps of a table that leaves its namespace. */
+class IcebergEntriesTest extends IcebergTestBase {
+    private static final UUID PARCEL_ID = UUID.fromString("f3b1c2d4-0000-4000-8000-000000000005");
+
+    @Test
+    void uuidIsReadFromBytesWithoutAnAnnotation() throws Exception {
+        Schema bytes = new Schema(optional(1, "a", Types.FixedType.ofLength(16)));
+        DataFile file = appendRow(createTable("bytes", bytes, PartitionSpec.unpartitioned(), 3), (Object)
+                HexFormat.of().parseHex(PARCEL_ID.toString().replace("-", "")));
+        Table table =
+                createTable("t", new Schema(optional(1, "a", Types.UUIDType.get())), PartitionSpec.unpartitioned(), 3);
+        table.newAppend().appendFile(file).commit();
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT a FROM t WHERE a = '" + PARCEL_ID + "'")).containsExactly(PARCEL_ID.toString());
+    }
+
+    @Test
+    void uuidDefaultIsAValueOfItsType() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 3);
+        appendRow(table, 1, "a", "north");
+        table.updateSchema()
+                .addColumn("b", Types.UUIDType.get(), Literal.of(PARCEL_ID))
+                .commit();
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT id FROM t WHERE b = '" + PARCEL_ID + "'")).containsExactly("1");
+    }
+
+    @Test
+    void identityPartitionPrecedesTheNameMapping() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 2);
+        table.updateProperties()
+                .set("schema.name-mapping.default", NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        addFile(table, writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS id, NULL::text AS region"));
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT region FROM t WHERE region = 'west'")).containsExactly("west");
+    }
+
+    @Test
+    void nestedFieldThatOnlyThePartitionHasIsRefused() throws Exception {
+        Types.StructType origin = Types.StructType.of(
+                optional(2, "dock", Types.IntegerType.get()), optional(3, "region", Types.StringType.get()));
+        Schema schema = new Schema(optional(1, "origin", origin));
+        Table table = createTable(
+                "t",
+                schema,
+                PartitionSpec.builderFor(schema)
+                        .identity("origin.region", "region")
+                        .build(),
+                2);
+        appendRow(table, createRecord(origin, 1, "east"));
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT origin.region FROM t")).containsExactly("east");
+        addFile(
+                table,
+                writeParquet(
+                        directory.resolve("a.parquet"),
+                        "SELECT {'dock': 7} AS origin",
+                        "FIELD_IDS {origin: {__duckdb_field_id: 1, dock: 2}}"));
+        assertFails("REFRESH TABLE t", "0A000").hasMessageContaining("\"origin.region\"");
+    }
+
+    @Test
+    void invertedBoundsPruneNothing() throws Exception {
+        Table table = createTable("t", SCHEMA, PartitionSpec.unpartitioned(), 2);
+        Path path = writeParquet(directory.resolve("a.parquet"), "SELECT 5 AS id", "FIELD_IDS {id: 1}");
+        table.newAppend()
+                .appendFile(describeFile(path, Files.size(path), 1, 9, 1))
+                .commit();
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT id FROM t WHERE id = 5")).containsExactly("5");
+    }
+
+    @Test
+    void metricsOfAWideTableFitTheHeap() throws Exception {
+        int columnCount = 400;
+        Schema schema = new Schema(IntStream.rangeClosed(1, columnCount)
+                .mapToObj(id -> optional(id, "c" + id, Types.IntegerType.get()))
+                .toList());
+        Table table = createTable("t", schema, PartitionSpec.unpartitioned(), 2);
+        Path path = writeParquet(directory.resolve("a.parquet"), "SELECT 5 AS c1", "FIELD_IDS {c1: 1}");
+        for (int manifestIndex = 0; manifestIndex < 12; manifestIndex++) {
+            AppendFiles append = table.newFastAppend();
+            for (int index = 0; index < 500; index++) {
+                append.appendFile(describeFile(
+                        Files.createLink(directory.resolve(manifestIndex + "-" + index + ".parquet"), path),
+                        Files.size(path),
+                        columnCount,
+                        5,
+                        5));
+            }
+            append.commit();
+        }
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("6000");
+    }
+
+    @Test
+    void fullRefreshDerivesALostBitmapAgain() throws Exception {
+        Table table = createTable("t", SCHEMA, PartitionSpec.unpartitioned(), 2);
+        IcebergTables.deletePositions(
+                table,
+                IcebergTables.appendRows(
+                        table, List.of(createRecord(SCHEMA.asStruct(), 1), createRecord(SCHEMA.asStruct(), 2))),
+                0);
+        execute(formatCreate("t"));
+        try (Stream<Path> paths = Files.walk(root.resolve("cluster"))) {
+            List<Path> vectorPaths =
+                    paths.filter(IcebergEntriesTest::isVectorFile).toList();
+            assertThat(vectorPaths).isNotEmpty();
+            for (Path path : vectorPaths) {
+                Files.delete(path);
+            }
+        }
+        execute("REFRESH TABLE t FULL");
+        assertThat(queryRows("SELECT id FROM t")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE %1$s.t ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON %1$s.t USING (false)",
+                "REVOKE SELECT ON %1$s.t FROM %1$s; GRANT SELECT (id) ON %1$s.t TO %1$s",
+                "REVOKE SELECT ON %1$s.t FROM %1$s"
+            })
+    void schemaRefreshLiftsNoRestriction(String restriction) throws Exception {
+        String name = schemaName + "_lake";
+        createTable("unrestricted", SCHEMA, BY_REGION, 2);
+        execute(
+                "CREATE ROLE %1$s; CREATE EXTERNAL SCHEMA %1$s FROM ICEBERG CATALOG rest NAMESPACE '%2$s'; GRANT USAGE ON SCHEMA %1$s TO %1$s"
+                        .formatted(name, schemaName));
+        execute("ALTER DEFAULT PRIVILEGES IN SCHEMA %1$s GRANT SELECT ON TABLES TO %1$s".formatted(name));
+        appendRow(createTable("t", SCHEMA, BY_REGION, 2), 1, "secret", "north");
+        execute("GRANT SELECT ON %1$s.unrestricted TO %1$s; REFRESH SCHEMA %1$s".formatted(name));
+        execute(restriction.replace("%1$s", name));
+
+        renameTable("t", "old");
+        catalog.dropTable(TableIdentifier.of(schemaName, "unrestricted"));
+        List<String> notices = execute("REFRESH SCHEMA " + name);
+        assertThat(queryRows("SELECT has_table_privilege('%1$s', '%1$s.old', 'SELECT')".formatted(name)))
+                .containsExactly("f");
+        renameTable("old", "t");
+        execute("REFRESH SCHEMA " + name + "; SET ROLE " + name);
+        if (restriction.contains("POLICY")) {
+            assertThat(queryRows("SELECT code FROM " + name + ".t")).isEmpty();
+        } else {
+            assertFails("SELECT code FROM " + name + ".t", "42501");
+        }
+        assertThat(notices.toString())
+                .contains("only DROP TABLE", "no default privileges", "dropping table \"" + name + ".unrestricted");
+    }
+
+    private void renameTable(String name, String newName) {
+        catalog.renameTable(TableIdentifier.of(schemaName, name), TableIdentifier.of(schemaName, newName));
+    }
+
+    private static boolean isVectorFile(Path path) {
+        try (InputStream input = Files.newInputStream(path)) {
+            return Arrays.equals(input.readNBytes(4), "NYDV".getBytes(StandardCharsets.US_ASCII));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** Returns the entry of a file of one row, with the same bounds for the first columnCount fields. */
+    private static DataFile describeFile(Path path, long sizeBytes, int columnCount, int minimum, int maximum) {
+        Map<Integer, Long> counts = createMetric(columnCount, 1L);
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(path.toString())
+                .withFileSizeInBytes(sizeBytes)
+                .withMetrics(new Metrics(
+                        1L,
+                        counts,
+                        counts,
+                        createMetric(columnCount, 0L),
+                        null,
+                        createMetric(columnCount, Conversions.toByteBuffer(Types.IntegerType.get(), minimum)),
+                        createMetric(columnCount, Conversions.toByteBuffer(Types.IntegerType.get(), maximum))))
+                .build();
+    }
+
+    private static <T> Map<Integer, T> createMetric(int columnCount, T value) {
+        return IntStream.rangeClosed(1, columnCount).boxed().collect(Collectors.toMap(id -> id, _ -> value));
+    }
+}
