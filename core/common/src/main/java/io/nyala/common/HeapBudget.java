@@ -20,6 +20,10 @@ public enum HeapBudget {
     EXTERNAL_CACHE_INDEX(48),
     /** The keys of the equality deletes that one refresh of an Iceberg table applies at a time. */
     EXTERNAL_REFRESH(8),
+    /** The files that one refresh adds. */
+    EXTERNAL_ADDED_FILES(3),
+    /** The footers of external, imported and uploaded files while they are parsed. */
+    FOOTER_PARSING(8),
     /** The records of a system log that are not yet on disk, and as much for those that one commit loads. */
     SYSTEM_LOG(32, 0, 128 << 20),
     /** One row of COPY, which is in the heap several times while it is decoded. */

@@ -27,7 +27,7 @@ public record AddedFile(
 
     /** Throws if one refresh cannot add that many files. */
     public static void checkCount(long fileCount) {
-        long maxCount = HeapBudget.getHeapBytes() / 3 / HEAP_BYTES;
+        long maxCount = HeapBudget.EXTERNAL_ADDED_FILES.getLimitBytes() / HEAP_BYTES;
         if (fileCount > maxCount) {
             throw new NyalaException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,

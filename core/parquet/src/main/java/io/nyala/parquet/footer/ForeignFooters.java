@@ -7,7 +7,7 @@ import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetInput;
 import java.util.concurrent.Semaphore;
 
-/** Parses the footers of other programs' files within HeapBudget.EXTERNAL_REFRESH, however many threads ask. Thread-safe. */
+/** Parses the footers of other programs' files within HeapBudget.FOOTER_PARSING, however many threads ask. Thread-safe. */
 public final class ForeignFooters {
     /** The bytes, the Thrift objects and the result, per byte of a footer. */
     private static final int HEAP_BYTES_PER_BYTE = 12;
@@ -15,7 +15,7 @@ public final class ForeignFooters {
     /** A smaller footer does not wait behind the large ones. */
     private static final int MIN_CHARGED_BYTES = 32 << 10;
 
-    private static final int LIMIT_KIB = (int) (HeapBudget.EXTERNAL_REFRESH.getLimitBytes() >> 10);
+    private static final int LIMIT_KIB = (int) (HeapBudget.FOOTER_PARSING.getLimitBytes() >> 10);
     private static final Semaphore PERMITS = new Semaphore(LIMIT_KIB, true);
 
     private ForeignFooters() {}
@@ -30,7 +30,7 @@ public final class ForeignFooters {
         } else if (heapBytes > HeapBudget.getHeapBytes() / 2) {
             throw new NyalaException(
                             SqlState.PROGRAM_LIMIT_EXCEEDED,
-                            "its footer of %d bytes needs a heap of %d MiB".formatted(length, 2 * heapBytes >> 20))
+                            "its footer of %d bytes needs a heap of %d MiB".formatted(length, (2 * heapBytes) >> 20))
                     .withHint("Write the file with fewer row groups, or give the workers a larger heap.");
         }
         int permitCount = (int) Math.min(LIMIT_KIB, heapBytes >> 10);
