@@ -70,7 +70,8 @@ public final class Aggregation implements SinkFactory {
     @Override
     public CompletableFuture<?> finishInput() {
         smallTables.stream().filter(GroupAggregator::hasBitmap).findFirst().ifPresent(this::mergeIntoBitmap);
-        if (isPartitioned()) {
+        // A frozen table takes no new group, and may be too large to merge into another one.
+        if (isPartitioned() || (smallTables.size() > 1 && smallTables.stream().anyMatch(GroupAggregator::isFrozen))) {
             for (GroupAggregator table = smallTables.poll(); table != null; table = smallTables.poll()) {
                 partitionStates(table);
             }

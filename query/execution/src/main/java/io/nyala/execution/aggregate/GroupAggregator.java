@@ -33,6 +33,7 @@ final class GroupAggregator implements AutoCloseable {
     private int[] foundRows = new int[0];
     private int[] missingRows = new int[0];
     private int expectedGroupCount;
+    private boolean isFrozen;
 
     GroupAggregator(AggregateLayout layout, ArrayPolicy arrayPolicy, PlanNodeContext context) {
         this.layout = layout;
@@ -86,6 +87,7 @@ final class GroupAggregator implements AutoCloseable {
 
     /** Adds a batch of the node's input. */
     void addInput(Batch batch) {
+        checkNotFrozen();
         if (keySet == null) {
             addInput(batch, assignGroups(batch));
         } else {
@@ -94,6 +96,7 @@ final class GroupAggregator implements AutoCloseable {
     }
 
     void mergeStates(Batch batch) {
+        checkNotFrozen();
         if (keySet == null) {
             mergeStates(batch, assignGroups(batch));
         } else {
@@ -130,6 +133,17 @@ final class GroupAggregator implements AutoCloseable {
     /** Ends the addition of groups, which must have keys. Only addToExistingGroups may add rows afterwards. */
     void freezeGroups() {
         Objects.requireNonNull(table).freezeGroups();
+        isFrozen = true;
+    }
+
+    boolean isFrozen() {
+        return isFrozen;
+    }
+
+    private void checkNotFrozen() {
+        if (isFrozen) {
+            throw new IllegalStateException("a frozen table would lose the rows of new groups");
+        }
     }
 
     /** Adds those rows of a batch of the node's input whose groups the frozen table finds, and returns the others: batch itself, or a copy. */

@@ -73,7 +73,6 @@ final class PreAggregator implements AutoCloseable {
     private @Nullable CycleDetector cycleDetector;
     private NewKeyRates rates = new NewKeyRates();
 
-    private boolean isFrozen;
     private boolean mayUseBitmap = true;
     // The rows that the frozen table has received and missed in the current sample.
     private int probedRowCount;
@@ -98,7 +97,7 @@ final class PreAggregator implements AutoCloseable {
             }
             aggregator = createTable();
         }
-        if (isFrozen) {
+        if (aggregator.isFrozen()) {
             Batch missedRows = aggregator.addToExistingGroups(batch);
             probedRowCount += batch.rowCount();
             missedRowCount += missedRows.rowCount();
@@ -116,7 +115,7 @@ final class PreAggregator implements AutoCloseable {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
-        if (mayUseBitmap && groupCount >= BITMAP_SAMPLE_GROUP_COUNT && !isFrozen) {
+        if (mayUseBitmap && groupCount >= BITMAP_SAMPLE_GROUP_COUNT && !aggregator.isFrozen()) {
             mayUseBitmap = false;
             if (getInstanceLimitBytes() >= MIN_BITMAP_LIMIT_BYTES
                     && aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
@@ -136,7 +135,7 @@ final class PreAggregator implements AutoCloseable {
         int maxGroupCount = mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT;
         boolean exceedsMemory =
                 aggregator.getRetainedBytes() >= Math.min(getMaxRetainedBytes(), getUsefulBytes(groupCount));
-        if (isFrozen) {
+        if (aggregator.isFrozen()) {
             boolean isRetryDue = mode == Mode.FREQUENT_KEYS && rowCountUntilRetry < 0;
             return exceedsMemory || isRetryDue || hasFrequentMisses(groupsPerRow) ? takeTable() : null;
         }
@@ -189,7 +188,6 @@ final class PreAggregator implements AutoCloseable {
         }
         aggregatedRowCount = 0;
         rates = new NewKeyRates();
-        isFrozen = false;
         probedRowCount = 0;
         missedRowCount = 0;
         return table;
@@ -215,10 +213,9 @@ final class PreAggregator implements AutoCloseable {
     private boolean tryFreezeTable(GroupAggregator table) {
         if (!layout.retainsRows()) {
             table.freezeGroups();
-            isFrozen = true;
             context.addToCounter("frozen tables", 1);
         }
-        return isFrozen;
+        return table.isFrozen();
     }
 
     private boolean isFinalStep() {

@@ -84,7 +84,7 @@ class AggregationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 1", "4, 1", "2, 2"})
+    @CsvSource({"1, 1", "3, 1", "4, 1", "2, 2"})
     void replacesFrozenTablesWhenTheFrequentKeysChange(int typeIndex, int keyCount) {
         Random random = new Random(typeIndex);
         List<DataType> keyTypes = Collections.nCopies(keyCount, TestRows.KEY_TYPES.get(typeIndex));
