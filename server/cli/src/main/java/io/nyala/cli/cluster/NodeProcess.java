@@ -65,6 +65,7 @@ public final class NodeProcess {
         List<String> options = new ArrayList<>(List.of(
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
+                "-Xss64m",
                 "-XX:ErrorFile=" + directory.getLogFile(node) + ".crash",
                 "-cp",
                 getAbsoluteClassPath()));
