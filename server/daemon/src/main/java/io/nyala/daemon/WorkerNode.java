@@ -75,6 +75,7 @@ final class WorkerNode implements Node {
     /** The time for the other coordinators to learn that this worker is draining. Each start message renews it. */
     private static final Duration DRAIN_NOTICE = Duration.ofMillis(300);
 
+    private static final Duration STOP_HANDOVER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CACHE_CHARGE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration WAIT_NOTICE_INTERVAL = Duration.ofSeconds(10);
 
@@ -87,6 +88,7 @@ final class WorkerNode implements Node {
     private final DiskSet disks;
     private final StorageService storage;
     private final ExternalTables externalTables;
+    private final SystemLogService systemLogs;
     private final QueryMetrics queryMetrics = new QueryMetrics();
     private final CountDownLatch metadataLoaded = new CountDownLatch(1);
     private volatile Instant metadataAppliedAt = Instant.EPOCH;
@@ -173,7 +175,7 @@ final class WorkerNode implements Node {
                 .getControlLoop()
                 .scheduleRepeating(
                         CACHE_CHARGE_INTERVAL, () -> cacheCharge.setBytes(storage.getCachedMetadataBytes())));
-        startSystemLogs(dataDirectory);
+        systemLogs = startSystemLogs(dataDirectory);
         ClusterOverview overview =
                 new ClusterOverview(transport, membership, metadata, queryMetrics.latencyHistory, settings);
         authenticator = new Authenticator(
@@ -323,9 +325,18 @@ final class WorkerNode implements Node {
     @Override
     public void drainWork() throws InterruptedException {
         Duration timeout = context.settings.getValue(DaemonSetting.DRAIN_TIMEOUT);
+        List<SystemLog> allLogs = List.of(SystemLog.AUDIT_LOG, SystemLog.QUERY_HISTORY);
+        if (context.removal.isDone()) {
+            // The operator may turn the machine off without waiting for its sessions.
+            systemLogs.handOverRecords(allLogs, STOP_HANDOVER_TIMEOUT);
+        }
         drainQueries(timeout);
         if (context.removal.isDone()) {
+            systemLogs.handOverRecords(allLogs, timeout);
             storage.drainMovedSources(timeout);
+        } else if (isServing()) {
+            // The worker may be removed while it is stopped.
+            systemLogs.handOverRecords(List.of(SystemLog.AUDIT_LOG), STOP_HANDOVER_TIMEOUT);
         }
     }
 
@@ -337,7 +348,7 @@ final class WorkerNode implements Node {
         LOG.info("Connected to the known workers in {} ms", (System.nanoTime() - startNanos) / 1_000_000);
     }
 
-    private void startSystemLogs(Path dataDirectory) throws IOException {
+    private SystemLogService startSystemLogs(Path dataDirectory) throws IOException {
         Settings settings = context.settings;
         SystemLogService logs = context.addResource(new SystemLogService(
                 coordinator.getServices(),
@@ -363,6 +374,7 @@ final class WorkerNode implements Node {
                 recorder.addRecord(query.estimateHeapBytes(), query::isFinal, query::createRecord);
             }
         });
+        return logs;
     }
 
     private void drainQueries(Duration timeout) throws InterruptedException {

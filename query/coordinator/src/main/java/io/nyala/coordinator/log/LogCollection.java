@@ -35,7 +35,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Gatherers;
 
 /**
@@ -79,17 +79,34 @@ final class LogCollection {
     }
 
     void runRound(int retentionDays) throws IOException {
+        // A removed worker hands over its records itself.
+        MetadataSnapshot snapshot = loadSegments((name, lifecycle) -> lifecycle != WorkerLifecycle.REMOVED, true);
+        int clockCount =
+                ClockQuorum.countRequiredClocks(snapshot, services.membership().getView());
+        log.findExpiry(snapshot, epochDay - retentionDays)
+                .filter(_ -> clockOwnerNames.size() >= clockCount)
+                .ifPresent(drop -> MaintenanceTransaction.runStatement(services, context -> context.addChange(drop)));
+    }
+
+    /** Loads only the segments of workerName, which may have been removed, and returns the watermarks that follow. */
+    LogWatermarks loadWorker(String workerName) throws IOException {
+        loadSegments((name, _) -> name.equals(workerName), false);
+        return committedWatermarks;
+    }
+
+    /** The watermark of a removed worker stays, since that worker may still hold segments that the table has. */
+    private MetadataSnapshot loadSegments(BiPredicate<String, WorkerLifecycle> isSelected, boolean loadsObjects)
+            throws IOException {
         // A fenced snapshot has only commits that no recovery loses, so workers may delete what it has.
         MetadataSnapshot snapshot = Futures.awaitResult(services.metadata().getFencedSnapshot(0, false));
         committedValue = snapshot.getClusterExtensions().getValue(log.watermarks());
         committedWatermarks = readWatermarks(log, snapshot);
         receivedSequences.putAll(committedWatermarks.getSequencesMap());
-        Predicate<String> isRemoved = name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED;
-        receivedSequences.keySet().removeIf(isRemoved);
         Queue<WorkerInfo> workers =
                 new ArrayDeque<>(services.membership().getView().getWorkers());
-        workers.removeIf(worker -> worker.state() != WorkerState.ALIVE || isRemoved.test(worker.name()));
-        Queue<CatalogObject> objects = new ArrayDeque<>(log.listCommittedObjects(snapshot));
+        workers.removeIf(worker -> worker.state() != WorkerState.ALIVE
+                || !isSelected.test(worker.name(), snapshot.getWorkerLifecycle(worker.name())));
+        Queue<CatalogObject> objects = new ArrayDeque<>(loadsObjects ? log.listCommittedObjects(snapshot) : List.of());
         while (!workers.isEmpty()) {
             if (objects.isEmpty()) {
                 requestSegments(workers);
@@ -100,11 +117,7 @@ final class LogCollection {
                 commitRecords();
             }
         }
-        int clockCount =
-                ClockQuorum.countRequiredClocks(snapshot, services.membership().getView());
-        log.findExpiry(snapshot, epochDay - retentionDays)
-                .filter(_ -> clockOwnerNames.size() >= clockCount)
-                .ifPresent(drop -> MaintenanceTransaction.runStatement(services, context -> context.addChange(drop)));
+        return snapshot;
     }
 
     /** Asks the first of workers, and queues those again that have more. One that does not answer keeps its segments. */

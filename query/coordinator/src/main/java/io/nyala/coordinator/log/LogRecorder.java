@@ -59,6 +59,10 @@ public final class LogRecorder {
         return log;
     }
 
+    long getLastStoredSequence() {
+        return spool.getLastStoredSequence();
+    }
+
     boolean isHalfFull() {
         return queuedBytes.get() > HeapBudget.SYSTEM_LOG.getLimitBytes() / 2;
     }
@@ -88,6 +92,7 @@ public final class LogRecorder {
                     log.name(),
                     lostCount);
         }
+        spool.writeSegments();
     }
 
     LogRecords readSegments(LogRequest request) {

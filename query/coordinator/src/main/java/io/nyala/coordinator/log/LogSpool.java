@@ -2,6 +2,7 @@ package io.nyala.coordinator.log;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
+import io.nyala.common.HeapBudget;
 import io.nyala.common.VersionedFile;
 import io.nyala.runtime.proto.LogRecords;
 import java.io.IOException;
@@ -27,6 +28,10 @@ final class LogSpool {
     @GuardedBy("this")
     private final NavigableMap<Long, Long> sizesBySequence = new TreeMap<>();
 
+    /** The contents of those segments of sizesBySequence that the disk has not taken. */
+    @GuardedBy("this")
+    private final NavigableMap<Long, byte[]> unwrittenBySequence = new TreeMap<>();
+
     @GuardedBy("this")
     private long lastSequence;
 
@@ -47,19 +52,40 @@ final class LogSpool {
         }
     }
 
-    /** Returns false, and stores nothing, if the spool is full. */
-    synchronized boolean addSegment(List<ByteString> records, long minSequence) throws IOException {
-        if (sizesBySequence.values().stream().mapToLong(Long::longValue).sum() >= maxBytes) {
+    /** Adds a segment in memory, until writeSegments succeeds. Returns false, and adds nothing, if the spool is full. */
+    synchronized boolean addSegment(List<ByteString> records, long minSequence) {
+        if (sizesBySequence.values().stream().mapToLong(Long::longValue).sum() >= maxBytes
+                || unwrittenBySequence.values().stream()
+                                .mapToLong(content -> content.length)
+                                .sum()
+                        >= HeapBudget.SYSTEM_LOG.getLimitBytes()) {
             return false;
         }
         lastSequence = Math.max(lastSequence + 1, minSequence);
         byte[] content = LogRecords.newBuilder().addAllRecords(records).build().toByteArray();
-        FORMAT.writeBody(getPath(lastSequence), Base64.getEncoder().encodeToString(content) + "\n");
-        sizesBySequence.put(lastSequence, Files.size(getPath(lastSequence)));
+        unwrittenBySequence.put(lastSequence, content);
+        sizesBySequence.put(lastSequence, (long) content.length);
         return true;
     }
 
+    /** Moves the segments from memory to the disk. After a failure the remaining ones are still read from memory. */
+    synchronized void writeSegments() throws IOException {
+        while (!unwrittenBySequence.isEmpty()) {
+            long sequence = unwrittenBySequence.firstKey();
+            byte[] content = unwrittenBySequence.firstEntry().getValue();
+            FORMAT.writeBody(getPath(sequence), Base64.getEncoder().encodeToString(content) + "\n");
+            sizesBySequence.put(sequence, Files.size(getPath(sequence)));
+            unwrittenBySequence.remove(sequence);
+        }
+    }
+
+    /** Returns 0 if there is no segment. */
+    synchronized long getLastStoredSequence() {
+        return sizesBySequence.isEmpty() ? 0 : sizesBySequence.lastKey();
+    }
+
     synchronized void deleteSegments(long maxSequence) throws IOException {
+        unwrittenBySequence.headMap(maxSequence, true).clear();
         while (!sizesBySequence.isEmpty() && sizesBySequence.firstKey() <= maxSequence) {
             Files.deleteIfExists(getPath(sizesBySequence.pollFirstEntry().getKey()));
         }
@@ -74,13 +100,22 @@ final class LogSpool {
             if (byteCount >= SEGMENT_BYTES) {
                 return result.setHasMore(true);
             }
-            String body = FORMAT.findContent(getPath(segment.getKey()))
-                    .map(VersionedFile.Content::body)
-                    .orElse("");
-            result.mergeFrom(Base64.getDecoder().decode(body.strip())).setLastSequence(segment.getKey());
+            result.mergeFrom(readContent(segment.getKey())).setLastSequence(segment.getKey());
             byteCount += segment.getValue();
         }
         return result;
+    }
+
+    @GuardedBy("this")
+    private byte[] readContent(long sequence) throws IOException {
+        byte[] unwritten = unwrittenBySequence.get(sequence);
+        if (unwritten != null) {
+            return unwritten;
+        }
+        String body = FORMAT.findContent(getPath(sequence))
+                .map(VersionedFile.Content::body)
+                .orElse("");
+        return Base64.getDecoder().decode(body.strip());
     }
 
     private Path getPath(long sequence) {

@@ -9,9 +9,13 @@ import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.system.SystemLog;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.format.Feature;
+import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.LogRequest;
+import io.nyala.runtime.proto.LogWatermarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,10 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,8 +41,11 @@ public final class SystemLogService implements AutoCloseable {
     /** A collector that keeps failing is replaced after this many rounds. */
     private static final int ROUNDS_PER_TURN = 15;
 
+    private static final int LOAD_SENDER_SEGMENTS = 161;
     private static final int WRITES_PER_ROUND = 4;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(15);
 
     private final SessionServices services;
     private final RpcTransport transport;
@@ -61,13 +70,17 @@ public final class SystemLogService implements AutoCloseable {
         this.interval = interval;
         transport.registerHandler(LogCollection.READ_SEGMENTS, message -> {
             LogRequest request = message.parsePayload(LogRequest.parser());
-            LogRecorder recorder = recordersByName.get(request.getLogName());
-            if (recorder == null) {
-                throw new NyalaException(
-                        SqlState.CANNOT_CONNECT_NOW, "this worker does not record " + request.getLogName());
-            }
+            LogRecorder recorder = getRecorder(request);
             message.respondWhenComplete(
                     CompletableFuture.supplyAsync(() -> recorder.readSegments(request), readExecutor));
+        });
+        transport.registerHandler(LOAD_SENDER_SEGMENTS, message -> {
+            SystemLog log =
+                    getRecorder(message.parsePayload(LogRequest.parser())).getLog();
+            String senderName = message.getSender().name();
+            loadExecutor.execute(() -> ServiceSteps.runStep(
+                    () -> message.respond(new LogCollection(log, services, transport).loadWorker(senderName)),
+                    message::respondWithError));
         });
     }
 
@@ -94,13 +107,93 @@ public final class SystemLogService implements AutoCloseable {
         return recorder;
     }
 
+    /**
+     * Has another worker load this one's records of logs, which may never be read from its disk again. Blocks until their tables
+     * have them, or no worker can load them, or timeout has passed.
+     */
+    public void handOverRecords(List<SystemLog> logs, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (SystemLog log : logs) {
+            LogRecorder recorder = recordersByName.get(log.name());
+            if (recorder != null && !handOverSegments(recorder, deadlineNanos)) {
+                LOG.warn("This worker's latest records of system.{} are only on its disk", log.name());
+            }
+        }
+    }
+
     @Override
-    public void close() throws IOException {
+    public void close() {
         storeExecutor.shutdown();
         loadExecutor.shutdown();
         for (LogRecorder recorder : recordersByName.values()) {
-            writeSegments(recorder, true);
+            ServiceSteps.runStep(
+                    () -> writeSegments(recorder, true),
+                    failure -> LOG.warn(
+                            "Cannot store the last records of system.{}: {}",
+                            recorder.getLog().name(),
+                            failure.toString()));
         }
+    }
+
+    private LogRecorder getRecorder(LogRequest request) {
+        LogRecorder recorder = recordersByName.get(request.getLogName());
+        if (recorder == null) {
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW, "this worker does not record " + request.getLogName());
+        }
+        return recorder;
+    }
+
+    /** Returns whether the table has all segments of recorder. A concurrent round makes an attempt fail. */
+    private boolean handOverSegments(LogRecorder recorder, long deadlineNanos) throws InterruptedException {
+        String localName = transport.getLocalIdentity().name();
+        SystemLog log = recorder.getLog();
+        LogRequest request = LogRequest.newBuilder().setLogName(log.name()).build();
+        for (int attemptCount = 0; ; attemptCount++) {
+            List<WorkerInfo> peers = listLoaders();
+            try {
+                // A blocked disk must not outlast the deadline.
+                storeExecutor
+                        .submit(() -> {
+                            // Segments that the disk refuses are read from memory.
+                            ServiceSteps.runStep(() -> writeSegments(recorder, true), _ -> {});
+                            return true;
+                        })
+                        .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                long lastSequence = recorder.getLastStoredSequence();
+                LogWatermarks watermarks =
+                        LogCollection.readWatermarks(log, services.metadata().getSnapshot());
+                if (watermarks.getSequencesOrDefault(localName, 0) < lastSequence && !peers.isEmpty()) {
+                    watermarks = peers.get(attemptCount % peers.size())
+                            .getConnection(transport, Lane.BULK)
+                            .request(LOAD_SENDER_SEGMENTS, request, LogWatermarks.parser(), LOAD_TIMEOUT)
+                            .get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                }
+                if (watermarks.getSequencesOrDefault(localName, 0) >= lastSequence) {
+                    return true;
+                }
+            } catch (IOException | ExecutionException | TimeoutException e) {
+                LOG.debug("Cannot hand over the records of system.{}", log.name(), e);
+            }
+            if (peers.isEmpty() || deadlineNanos - System.nanoTime() < RETRY_INTERVAL.toNanos()) {
+                return false;
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /** Returns the other workers that can commit, as far as this one knows. */
+    private List<WorkerInfo> listLoaders() {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        String localName = transport.getLocalIdentity().name();
+        // The catalog may have closed its connection to a removed worker.
+        boolean isRemoved = snapshot.getWorkerLifecycle(localName) == WorkerLifecycle.REMOVED;
+        return services.membership().getView().getAvailableWorkers().stream()
+                .filter(worker -> snapshot.hasFeature(Feature.SYSTEM_LOGS)
+                        && (isRemoved || services.metadata().isCatalogReachable())
+                        && !worker.name().equals(localName)
+                        && snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
+                .toList();
     }
 
     /** Sequences follow the clock, so that they also grow across the loss of a disk, and the watermark if the clock is set back. */
