@@ -82,7 +82,7 @@ final class Frame {
             Vector fullResult = fullFrame == null ? null : fullFrame.findResult(slot);
             result = fullResult == null ? node.evaluateFrame(this) : fullResult.gatherRows(rows, rowCount);
             if (slot >= sharedResults.length) {
-                sharedResults = Arrays.copyOf(sharedResults, slot + 8);
+                sharedResults = Arrays.copyOf(sharedResults, 2 * slot + 8);
             }
             sharedResults[slot] = result;
         }

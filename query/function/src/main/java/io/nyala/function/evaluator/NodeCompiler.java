@@ -16,7 +16,6 @@ import io.nyala.function.expression.Expression.IsNull;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expression.Or;
-import io.nyala.function.expression.Expressions;
 import io.nyala.function.kernel.CallSite;
 import io.nyala.function.kernel.MembershipTests;
 import io.nyala.function.kernel.NullTest;
@@ -24,7 +23,6 @@ import io.nyala.function.kernel.RangeTest;
 import io.nyala.function.kernel.ScalarKernel;
 import io.nyala.function.kernel.ValueTest;
 import io.nyala.function.registry.Declaration;
-import io.nyala.function.registry.ExpressionProperties;
 import io.nyala.function.registry.FunctionCatalog;
 import io.nyala.function.type.CastRules;
 import io.nyala.vector.ConstantVector;
@@ -33,9 +31,9 @@ import io.nyala.vector.Vector;
 import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** Translates the expressions of one projection or filter to nodes. Equal subexpressions share one node. */
@@ -44,7 +42,8 @@ final class NodeCompiler {
     private static final RangeTest IS_FALSE = new RangeTest(0, 0, false);
 
     private final Map<Integer, Integer> columnIndexesById = new HashMap<>();
-    private final Map<Expression, ValueNode> sharedNodes = new HashMap<>();
+    private final Map<Subtree, ValueNode> sharedNodes = new HashMap<>();
+    private final IdentityHashMap<Expression, Subtree> subtrees = new IdentityHashMap<>();
     private final EvaluationContext context;
     /** Whether an enclosing node already evaluates its subtree per dictionary entry. */
     private boolean isInSingleColumnTree;
@@ -63,10 +62,11 @@ final class NodeCompiler {
                     ConstantVector.of(literal.type(), literal.value(), 1).value();
             return frame -> new ConstantVector(value, frame.getRowCount());
         }
-        if (ExpressionProperties.isVolatile(expression)) {
+        Subtree subtree = Subtree.describeExpression(expression, subtrees);
+        if (subtree.isVolatile()) {
             return createValueNode(expression);
         }
-        ValueNode sharedNode = sharedNodes.get(expression);
+        ValueNode sharedNode = sharedNodes.get(subtree);
         if (sharedNode == null) {
             int columnIndex = expression instanceof Column ? -1 : findOnlyColumn(expression);
             ValueNode node = columnIndex < 0
@@ -74,7 +74,7 @@ final class NodeCompiler {
                     : new SingleColumnValue(columnIndex, compileSingleColumnTree(() -> createValueNode(expression)));
             int slot = sharedNodes.size();
             sharedNode = frame -> frame.evaluateShared(slot, node);
-            sharedNodes.put(expression, sharedNode);
+            sharedNodes.put(subtree, sharedNode);
         }
         return sharedNode;
     }
@@ -101,10 +101,9 @@ final class NodeCompiler {
         if (isInSingleColumnTree) {
             return -1;
         }
-        Set<Column> columns = Expressions.getColumns(expression);
-        return columns.size() == 1 && !ExpressionProperties.isVolatile(expression)
-                ? getColumnIndex(columns.iterator().next())
-                : -1;
+        Subtree subtree = Subtree.describeExpression(expression, subtrees);
+        Column column = subtree.onlyColumn();
+        return column == null || subtree.isVolatile() ? -1 : getColumnIndex(column);
     }
 
     private ValueNode createValueNode(Expression expression) {
@@ -199,7 +198,7 @@ final class NodeCompiler {
         for (Expression conjunct : conjuncts) {
             Expression boundedOperand = null;
             if (conjunct instanceof Comparison(ComparisonOperator operator, Expression left, Literal right)
-                    && !ExpressionProperties.isVolatile(left)) {
+                    && !Subtree.describeExpression(left, subtrees).isVolatile()) {
                 RangeTest range = RangeTest.findTest(operator, right);
                 if (range != null && !range.isNegated()) {
                     rangesByOperand.merge(left, range, RangeTest::intersectRange);
