@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,10 @@ final class Attempt {
         boolean hasStatistics;
         long probedNanos;
         long answeredNanos;
+
+        /** The elapsed time, without pauses, at which findSilentNames has probed the node, or -1. */
+        long deadlineProbeNanos = -1;
+
         long sentNanos;
         boolean isComplete;
 
@@ -239,6 +244,33 @@ final class Attempt {
                 .toList();
     }
 
+    /** Returns the workers from which this attempt has received anything. */
+    List<String> listAnsweredNames() {
+        return nodes.stream()
+                .filter(node -> node.answeredNanos > 0 || node.hasStatistics)
+                .map(node -> node.worker.name())
+                .toList();
+    }
+
+    /** Probes each running node outside exemptNames once, and returns those that were probed at least waitNanos ago. */
+    List<String> findSilentNames(Set<String> exemptNames, long waitNanos) {
+        long runningNanos = Math.max(0, getElapsedNanos() - pausedNanos);
+        List<String> silentNames = new ArrayList<>();
+        for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
+            Node node = nodes.get(nodeIndex);
+            if (node.isComplete || node.connection == null || exemptNames.contains(node.worker.name())) {
+                continue;
+            }
+            if (node.deadlineProbeNanos < 0) {
+                node.deadlineProbeNanos = runningNanos;
+                sendProbe(nodeIndex);
+            } else if (runningNanos - node.deadlineProbeNanos >= waitNanos) {
+                silentNames.add(node.worker.name());
+            }
+        }
+        return silentNames;
+    }
+
     boolean hasAllStatistics() {
         return nodes.stream().allMatch(node -> node.hasStatistics);
     }
@@ -356,7 +388,7 @@ final class Attempt {
         return getElapsedNanos() - node.answeredNanos < MAX_ANSWER_AGE_NANOS;
     }
 
-    private long getElapsedNanos() {
+    long getElapsedNanos() {
         return runtime.getNanos() - startNanos;
     }
 

@@ -44,6 +44,10 @@ public final class QuerySupervisor implements AutoCloseable {
     private static final long REPEATED_FAILURE_DELAY_NANOS = 1_000_000_000;
 
     private static final long REPEATED_SILENCE_NANOS = 10_000_000_000L;
+
+    /** The late ticks of a busy worker must not add up to an extension of the FaultDeadline. */
+    private static final long MIN_PAUSE_NANOS = 500_000_000;
+
     private static final long PROFILE_WAIT_NANOS = 500_000_000;
     private static final double MAX_HEDGING_TAIL_FACTOR = 4;
 
@@ -58,6 +62,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private final boolean isWrite;
     private final boolean allowsRepeatedWork;
     private final Exclusions exclusions = new Exclusions();
+    private final FaultDeadline faultDeadline = new FaultDeadline();
     private final List<Attempt> attempts = new ArrayList<>(2);
     /** A set that includes merely busy workers can leave a file without a replica, so each set gets one try. */
     private final Set<List<String>> triedLateNames = new HashSet<>();
@@ -113,6 +118,7 @@ public final class QuerySupervisor implements AutoCloseable {
         long pausedNanos = nowNanos - lastPollNanos - getTickNanos() * 2;
         if (pausedNanos > 0) {
             attempts.forEach(attempt -> attempt.recordPause(pausedNanos));
+            faultDeadline.recordPause(pausedNanos > MIN_PAUSE_NANOS ? pausedNanos : 0);
         }
         lastPollNanos = nowNanos;
         minTickNanos = Math.clamp(
@@ -128,6 +134,7 @@ public final class QuerySupervisor implements AutoCloseable {
                     request.options().isProfiled() && !winner.hasAllStatistics() && nowNanos - profileDeadlineNanos < 0;
             return awaitsProfile ? null : takeResult(winner);
         }
+        faultDeadline.checkAttempts(attempts, nowNanos);
         if (!attempts.isEmpty() && allowsRepeatedWork) {
             attempts.forEach(attempt -> attempt.startDueBackups(exclusions));
             hedgeIfLate(attempts.getLast());
@@ -211,7 +218,11 @@ public final class QuerySupervisor implements AutoCloseable {
                 && exemptAttemptCount < MAX_EXEMPT_ATTEMPT_COUNT) {
             exemptAttemptCount++;
         }
+        boolean isTooLate = failure.getKind() == Failure.Kind.NODE
+                && !isCausedByDraining(failure)
+                && faultDeadline.recordFailure(attempt, failure.getWorkerName(), error, runtime.getNanos());
         if (failure.getKind() == Failure.Kind.STATEMENT
+                || isTooLate
                 || attemptCount - exemptAttemptCount >= request.options().maxAttemptCount()
                 || isPartitioned(failure)) {
             throw error;
@@ -219,6 +230,7 @@ public final class QuerySupervisor implements AutoCloseable {
         if (failure.getAfterSilence()) {
             lastSilenceNanos = runtime.getNanos();
             responsiveNames = attempt.listResponsiveNames();
+            faultDeadline.addResponsiveNames(responsiveNames);
         }
         if (failure.getKind() != Failure.Kind.REPLICA && attemptCount > 1) {
             pendingRetry = new PendingRetry(runtime.getNanos() + REPEATED_FAILURE_DELAY_NANOS, error);
