@@ -2,6 +2,8 @@ package io.nyala.coordinator.session;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.runtime.setting.GroupOption;
+import io.nyala.runtime.setting.ResourceGroup;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +70,22 @@ public final class PortalRegistry {
                 .filter(entry -> !entry.getKey().isEmpty())
                 .mapToLong(entry -> entry.getValue().portal().getRetainedBytes())
                 .sum();
+    }
+
+    /** Throws if newRows and the open results together have more on disk than group allows. */
+    void checkFileBytes(RowSource newRows, ResourceGroup group) {
+        if (newRows.getFileBytes() > 0
+                && newRows.getFileBytes()
+                                + entries.values().stream()
+                                        .mapToLong(entry -> entry.portal().getFileBytes())
+                                        .sum()
+                        > group.getLimit(GroupOption.MAX_TEMPORARY_BYTES)) {
+            throw new NyalaException(
+                            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+                            "the result and the open cursors of the session exceed "
+                                    + group.describeLimit(GroupOption.MAX_TEMPORARY_BYTES))
+                    .withHint("Close cursors that are no longer needed.");
+        }
     }
 
     /** Call when a statement ends or results are sent, after which the client may know of a write that an earlier plan lacks. */

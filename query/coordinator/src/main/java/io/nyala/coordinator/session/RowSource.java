@@ -20,6 +20,7 @@ public final class RowSource implements AutoCloseable {
     /** The last result of takeRows, which advances reader. */
     private @Nullable RowSource part;
 
+    private boolean isPart;
     private boolean isClosed;
 
     private static final class Result {
@@ -28,6 +29,7 @@ public final class RowSource implements AutoCloseable {
         final Runnable closeAction;
         long maxBatchBytes;
         long totalBytes;
+        long fileBytes;
         int openSourceCount;
         boolean isFailed;
 
@@ -111,12 +113,18 @@ public final class RowSource implements AutoCloseable {
         Result result = new Result(spool.getBatchCount(), batchReader, closeAction);
         result.maxBatchBytes = spool.getMaxDecodedBytes();
         result.totalBytes = spool.getTotalBytes();
+        result.fileBytes = spool.getFileBytes();
         return new RowSource(result, new Reader(result), Long.MAX_VALUE);
     }
 
     /** Returns the size of the largest batch that a read decodes. */
     long getMaxBatchBytes() {
         return result.maxBatchBytes;
+    }
+
+    /** Returns the bytes on disk, or 0 for a result of takeRows, which shares them. */
+    long getFileBytes() {
+        return isPart || isClosed ? 0 : result.fileBytes;
     }
 
     long getTotalBytes() {
@@ -148,6 +156,7 @@ public final class RowSource implements AutoCloseable {
     public RowSource takeRows(long maxRowCount) {
         long position = computeEndPosition(maxRowCount);
         part = new RowSource(result, reader, position);
+        part.isPart = true;
         return part;
     }
 

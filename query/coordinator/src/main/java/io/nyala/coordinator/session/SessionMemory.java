@@ -201,6 +201,7 @@ final class SessionMemory {
                         : transaction.getPendingChanges().getChanges());
         if (transaction != null) {
             byteCount += transaction.getLabels().getSkippedBytes()
+                    + transaction.getPendingChanges().estimateAuditBytes()
                     + (long) BYTES_PER_SAVEPOINT * transaction.getSavepoints().getCount();
         }
         if (byteCount != changeBytes) {

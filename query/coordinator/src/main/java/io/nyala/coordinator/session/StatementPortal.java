@@ -149,6 +149,10 @@ public final class StatementPortal implements Portal {
         return retainedBytes + (execution == null ? 0 : execution.planBytes());
     }
 
+    long getFileBytes() {
+        return result == null ? 0 : result.rows().getFileBytes();
+    }
+
     /** Throws if the session must not keep a further portal. */
     void checkMemoryQuota() {
         if (session.isOverMemoryQuota()) {
@@ -174,6 +178,7 @@ public final class StatementPortal implements Portal {
         Transaction transaction = session.getTransaction();
         CommandResult commandResult = current.command().execute(current.context());
         try {
+            session.getPortals().checkFileBytes(commandResult.rows(), session.getResourceGroup());
             if (!transaction.isFailed()) {
                 transaction.getLabels().hashSources(current.context().getRunner());
             }

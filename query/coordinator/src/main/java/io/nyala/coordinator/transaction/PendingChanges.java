@@ -42,7 +42,7 @@ public final class PendingChanges {
     private final ReadSet readSet = new ReadSet();
 
     /** Each key is the index of the first change of the record's statement. */
-    private final NavigableMap<Integer, AuditRecord.Builder> auditRecords = new TreeMap<>();
+    private final NavigableMap<Integer, AuditEntry> auditRecords = new TreeMap<>();
 
     /** The last argument and result of applyChanges. */
     private @Nullable MetadataSnapshot baseSnapshot;
@@ -180,7 +180,11 @@ public final class PendingChanges {
 
     /** Makes the commit store record, unless the change at changeIndex is rolled back. */
     public void addAuditRecord(int changeIndex, AuditRecord.Builder record) {
-        auditRecords.put(changeIndex, record);
+        auditRecords.put(changeIndex, new AuditEntry(record, estimateAuditBytes()));
+    }
+
+    public long estimateAuditBytes() {
+        return auditRecords.isEmpty() ? 0 : auditRecords.lastEntry().getValue().estimateTotalBytes();
     }
 
     public boolean isPermanentChange(int changeIndex) {
@@ -188,7 +192,7 @@ public final class PendingChanges {
     }
 
     List<AuditRecord.Builder> listAuditRecords() {
-        return List.copyOf(auditRecords.values());
+        return auditRecords.values().stream().map(AuditEntry::record).toList();
     }
 
     Stream<Change> streamVerifications(boolean isSingleRemoval) {

@@ -9,39 +9,50 @@ import io.nyala.vector.Batch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps, for each partition, the maxRank least leading words of the sort key seen so far, and drops the rows whose word
  * is greater than all of them. Rows that arrive worst first all pass that test at first, so they are buffered and tested
- * again. It passes everything past MAX_WORD_COUNT words, or if it drops too few rows.
+ * again. It passes everything past MAX_WORD_COUNT words, if it drops too few rows, or if its table is refused memory.
  */
 public final class RankFilterOperator implements Operator {
     private static final long MAX_WORD_COUNT = 1 << 20;
     private static final long MAX_BUFFER_BYTES = 8 << 20;
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
-    private final RankHeaps heaps;
+    private final MemoryReservation heapsReservation;
     private final MemoryReservation bufferReservation;
     private final Queue<Batch> outputs = new ArrayDeque<>();
     private List<RankHeaps.Candidates> buffer = new ArrayList<>();
+
+    /** Null once the operator passes everything. */
+    private @Nullable RankHeaps heaps;
+
     private long bufferBytes;
     private long grantedBytes;
     private long inputRowCount;
     private long outputRowCount;
 
     public RankFilterOperator(PlanNode.RankFilter node, List<Column> columns, OperatorContext context) {
-        heaps = new RankHeaps(columns, node.partitionBy(), node.key(), node.maxRank(), MAX_WORD_COUNT, context);
+        heapsReservation = context.createReservation();
+        heaps = new RankHeaps(
+                columns, node.partitionBy(), node.key(), node.maxRank(), MAX_WORD_COUNT, heapsReservation);
         bufferReservation = context.createReservation();
     }
 
     @Override
     public void pushBatch(Batch batch) {
         boolean isIneffective = outputRowCount > Math.max(MAX_WORD_COUNT, inputRowCount * 2 / 3);
-        RankHeaps.Candidates candidates = isIneffective ? null : heaps.addRows(batch);
+        RankHeaps.Candidates candidates =
+                isIneffective || heaps == null || !reserveHeaps(heaps.estimatePeakBytes(batch))
+                        ? null
+                        : heaps.addRows(batch);
         if (candidates == null) {
             finishInput();
+            closeHeaps();
             outputs.add(batch);
             return;
         }
@@ -68,8 +79,20 @@ public final class RankFilterOperator implements Operator {
 
     @Override
     public void close() {
-        heaps.close();
-        bufferReservation.close();
+        closeHeaps();
+    }
+
+    private void closeHeaps() {
+        if (heaps != null) {
+            heaps = null;
+            heapsReservation.close();
+            bufferReservation.close();
+        }
+    }
+
+    private boolean reserveHeaps(long byteCount) {
+        return byteCount <= heapsReservation.getCoveredBytes()
+                || heapsReservation.tryReserve(byteCount + byteCount / 8);
     }
 
     private boolean reserveBuffer(long byteCount) {
@@ -81,7 +104,7 @@ public final class RankFilterOperator implements Operator {
 
     /** Buffers those of candidates that pass the current bounds. */
     private void addCandidates(RankHeaps.Candidates candidates) {
-        RankHeaps.Candidates kept = heaps.filterRows(candidates);
+        RankHeaps.Candidates kept = Objects.requireNonNull(heaps).filterRows(candidates);
         if (kept.batch().rowCount() > 0) {
             buffer.add(kept);
             bufferBytes += BATCH_OVERHEAD_BYTES

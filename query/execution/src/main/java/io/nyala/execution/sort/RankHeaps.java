@@ -4,7 +4,6 @@ import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.memory.MemoryReservation;
-import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.ArrayGather;
@@ -16,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** For each partition of a window, the maxRank least leading words of its sort key so far. Confined to one thread at a time. */
 public final class RankHeaps implements AutoCloseable {
     public static final int BYTES_PER_CANDIDATE = Integer.BYTES + Long.BYTES;
+
+    private static final long SLOT_BYTES = 32;
 
     private final List<Column> columns;
     private final int[] partitionIndexes;
@@ -34,22 +35,35 @@ public final class RankHeaps implements AutoCloseable {
     /** Rows that have been added, with the partition and the word of each. */
     public record Candidates(Batch batch, int[] partitionIds, long[] words) {}
 
-    /** @param columns the layout of the batches */
+    /**
+     * @param columns the layout of the batches
+     * @param reservation receives the size of the table and the heaps
+     */
     public RankHeaps(
             List<Column> columns,
             List<Column> partitionBy,
             SortKey key,
             int maxRank,
             long maxWordCount,
-            OperatorContext context) {
+            MemoryReservation reservation) {
         this.columns = columns;
         this.key = key;
         this.maxRank = maxRank;
         this.maxWordCount = maxWordCount;
         partitionIndexes = Columns.getIndexes(columns, partitionBy);
-        tableReservation = context.createReservation();
-        heapReservation = context.createReservation();
+        tableReservation = reservation.createChild();
+        heapReservation = reservation.createChild();
         partitions = GroupTable.create(Columns.getTypes(partitionBy), tableReservation);
+    }
+
+    /** Returns a bound on the bytes of the table and the heaps while addRows takes batch. Their arrays grow by doubling. */
+    public long estimatePeakBytes(Batch batch) {
+        Batch keys = new Batch(Batches.selectColumns(batch, partitionIndexes), batch.rowCount());
+        long newPartitionCount = partitionIndexes.length == 0 ? 1 : batch.rowCount();
+        long addedBytes = Batches.getFlatBytes(keys)
+                + SLOT_BYTES * newPartitionCount
+                + Long.BYTES * Math.min(maxWordCount, newPartitionCount * maxRank);
+        return 2 * (tableReservation.getBytes() + heapReservation.getBytes() + addedBytes);
     }
 
     /** Returns null, and adds nothing, once the heaps would exceed maxWordCount. */

@@ -201,7 +201,7 @@ public final class WindowExecution implements SinkFactory {
                 layout.node().orderBy().getFirst(),
                 maxRank,
                 rows.getRowCount(),
-                bucketContext);
+                bucketContext.createReservation());
         Queue<RankHeaps.Candidates> candidates = new ArrayDeque<>();
         MemoryReservation reservation = bucketContext.createReservation();
         Source unfilteredRows = Sources.mapBatches(rows.openDrain(), batch -> {

@@ -111,7 +111,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
         return memoryBytes + fileBytes;
     }
 
-    synchronized long getFileBytes() {
+    public synchronized long getFileBytes() {
         return fileBytes;
     }
 

@@ -27,14 +27,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** The worker's side of the web page: it computes the content of pages with the user's privileges. */
 public final class WebBackend {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
     private static final Set<String> PAGES_WITH_SILENT_WORKERS = Set.of("workers", "queries", "table", "replication");
-    private static final int MAX_CONCURRENT_REQUESTS = 8;
+    private static final int MAX_CONCURRENT_REQUESTS = 16;
+
+    /** Such requests may all wait for a limit of their user. */
+    private static final int MAX_CONCURRENT_REQUESTS_PER_USER_AND_PAGE = 4;
+
     private static final int MAX_CONCURRENT_LOGINS = 128;
 
     /** A delayed guess holds its permit while it waits. */
@@ -45,7 +48,13 @@ public final class WebBackend {
     private final Coordinator coordinator;
     private final ClusterOverview overview;
     private final WebLogins logins;
-    private final Semaphore requestPermits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+    private final HostPermits pagePermits =
+            new HostPermits(MAX_CONCURRENT_REQUESTS, MAX_CONCURRENT_REQUESTS_PER_USER_AND_PAGE);
+
+    /** The pages of the history scan a table, and so wait for a slot of their user's resource group. */
+    private final HostPermits historyPermits =
+            new HostPermits(MAX_CONCURRENT_REQUESTS, MAX_CONCURRENT_REQUESTS_PER_USER_AND_PAGE);
+
     private final HostPermits loginPermits = new HostPermits(MAX_CONCURRENT_LOGINS, MAX_CONCURRENT_LOGINS_PER_HOST);
 
     public WebBackend(
@@ -67,12 +76,15 @@ public final class WebBackend {
     }
 
     public void registerHandlers() {
-        registerHandler(WebMessageTypes.LOGIN, LoginRequest.parser(), this::acquireLoginPermit, logins::logIn);
+        registerHandler(
+                WebMessageTypes.LOGIN,
+                LoginRequest.parser(),
+                request -> acquirePermit(loginPermits, request.getClientHost()),
+                logins::logIn);
         transport.registerHandler(
                 WebMessageTypes.LOGOUT,
                 message -> message.respond(logins.logOut(message.parsePayload(WebUser.parser()))));
-        registerHandler(
-                WebMessageTypes.PAGE, PageRequest.parser(), _ -> acquirePermit(requestPermits), this::computePage);
+        registerHandler(WebMessageTypes.PAGE, PageRequest.parser(), this::acquirePagePermit, this::computePage);
     }
 
     private <T> void registerHandler(
@@ -86,24 +98,18 @@ public final class WebBackend {
         });
     }
 
+    private Runnable acquirePagePermit(PageRequest request) {
+        return acquirePermit(
+                HistoryPages.NAMES.contains(request.getPage()) ? historyPermits : pagePermits,
+                request.getPage() + " " + request.getUser().getUserName());
+    }
+
     /** Returns the action that releases the permit. */
-    private static Runnable acquirePermit(Semaphore permits) {
-        if (!permits.tryAcquire()) {
-            throw createOverloadError();
+    private static Runnable acquirePermit(HostPermits permits, String clientKey) {
+        if (!permits.tryAcquire(clientKey)) {
+            throw new NyalaException(SqlState.TOO_MANY_CONNECTIONS, "too many requests at once; try again");
         }
-        return permits::release;
-    }
-
-    private Runnable acquireLoginPermit(LoginRequest request) {
-        String host = request.getClientHost();
-        if (!loginPermits.tryAcquire(host)) {
-            throw createOverloadError();
-        }
-        return () -> loginPermits.release(host);
-    }
-
-    private static NyalaException createOverloadError() {
-        return new NyalaException(SqlState.TOO_MANY_CONNECTIONS, "too many requests at once; try again");
+        return () -> permits.release(clientKey);
     }
 
     private PageContent computePage(PageRequest request) {

@@ -125,6 +125,28 @@ class ResourceGroupTest extends ClientTestBase {
         }
     }
 
+    /** Each result has about 26 MB, of which at most 16 MiB stay in memory. */
+    @Test
+    void openCursorsShareTheLimitOfTemporarySpace() throws SQLException {
+        executeForGroup("ALTER RESOURCE GROUP @ SET (max_temporary_bytes = '30MB')");
+        String sql =
+                "DECLARE c%d CURSOR WITH HOLD FOR SELECT repeat(md5(id::text), 40) FROM generate_series(1, 20000) id";
+        try (Connection user = logIn(1)) {
+            query(user, sql.formatted(0));
+
+            assertThatThrownBy(() -> {
+                        for (int index = 1; index < 5; index++) {
+                            query(user, sql.formatted(index));
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53400")
+                    .hasMessageContaining("open cursors");
+            assertThat(query(user, "FETCH 1 c0")).hasSize(1);
+            query(user, "CLOSE ALL");
+            query(user, sql.formatted(0));
+        }
+    }
+
     @Test
     void runningAndQueuedQueriesAreCountedOverAllCoordinators() throws Exception {
         executeForGroup("ALTER RESOURCE GROUP @ SET (max_concurrent_queries = 1, max_queued_queries = 1)");

@@ -95,7 +95,8 @@ class SessionHeapTest {
                 Named.of(
                         "a long list",
                         "SELECT count(*) FROM notes WHERE id IN (%s)".formatted(joinParts(10_000, ",", "%d"))),
-                Named.of("a wide view", "SELECT * FROM branches LIMIT 1"));
+                Named.of("a wide view", "SELECT * FROM branches LIMIT 1"),
+                Named.of("a view with a long list", "SELECT count(*) FROM listed"));
     }
 
     @ParameterizedTest

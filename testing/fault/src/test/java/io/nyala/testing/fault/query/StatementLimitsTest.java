@@ -173,6 +173,7 @@ class StatementLimitsTest {
                         "skipped changes",
                         ("ALTER TABLE keyed DROP PARTITION (code = '" + "x".repeat(8000) + "');").repeat(150)),
                 Named.of("skipped objects", "DROP TABLE IF EXISTS absent;".repeat(2000)),
+                Named.of("audit records", ("GRANT " + "SELECT, ".repeat(250) + "SELECT ON d TO PUBLIC;").repeat(300)),
                 Named.of("savepoints", "SAVEPOINT s;".repeat(10_000)),
                 Named.of(
                         "partition keys",
