@@ -71,9 +71,13 @@ public final class ExpressionBinder {
     private static final Literal UNTYPED_NULL = new Literal(null, DataType.UNKNOWN);
     private static final Set<String> CODE_POINT_COLLATIONS = Set.of("default", "C", "POSIX", "ucs_basic");
 
+    /** A node of the syntax tree, which may be that of a view, and its expression. */
+    private static final long BYTES_PER_EXPRESSION = 160;
+
     private ExpressionBinder() {}
 
     public static Expression bindExpression(Scope scope, SqlExpression syntax) {
+        scope.state().getContext().evaluationContext().monitor().reservePlanBytes(BYTES_PER_EXPRESSION);
         try {
             Expression value =
                     keepComputed(syntax, scope.state().getParameters().inferTypes(bindNode(scope, syntax)));
