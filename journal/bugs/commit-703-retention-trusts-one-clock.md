@@ -10,6 +10,6 @@
 
 The expiry of the audit log and the query history had the same mistake, and now uses the same count. Other uses of the wall clock were read: an Iceberg export expires snapshots by its worker's clock, but keeps the last two, and its table is the source of truth.
 
-**Tests.** `RetentionEnforcerTest`, of which three cases failed before the fix, and `LogCollectionTest`.
+**Tests.** `RetentionEnforcerTest`, of which three cases failed before the fix, and `LogExpiryTest`.
 
 **Cost.** In a cluster of two or three workers nothing expires while one is down and not removed.

@@ -33,6 +33,12 @@ final class QueryProtocol {
     /** Whether the unnamed statement has been parsed, but neither analyzed nor acknowledged. */
     private boolean isParsePending;
 
+    /**
+     * The tag of the last Execute, which is written at the next message. If that is Flush or Sync, an error of the key check or the
+     * commit replaces it, since some drivers expect none after their last result.
+     */
+    private @Nullable String pendingTag;
+
     QueryProtocol(ClientSession session, MessageWriter writer, MessageMemory messageMemory) {
         this.messageMemory = messageMemory;
         this.session = session;
@@ -73,6 +79,9 @@ final class QueryProtocol {
         if (isParsePending) {
             runStep(() -> finishParse(type), false);
         }
+        if (type != 'H' && type != 'S') {
+            writePendingTag();
+        }
         boolean isCopyRemainder = type == 'd' || type == 'c' || type == 'f';
         if (isCopyRemainder || (isSkippingUntilSync && type != 'S')) {
             return;
@@ -93,6 +102,7 @@ final class QueryProtocol {
         } catch (ConnectionException e) {
             throw e;
         } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
+            pendingTag = null;
             session.failTransaction();
             writer.writeError("ERROR", session.qualifyError(toClientError(e)));
             if (!isEndOfRequest) {
@@ -112,11 +122,13 @@ final class QueryProtocol {
             case 'C' -> handleClose(message);
             case 'H' -> {
                 session.recordFlush();
+                writePendingTag();
                 writer.flush();
             }
             case 'S' -> {
                 message.checkEnd();
                 session.commitImplicitTransaction();
+                writePendingTag();
             }
             default ->
                 throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "function call messages are not supported");
@@ -227,7 +239,14 @@ final class QueryProtocol {
             return;
         }
         executePortal(portal, maxRowCount > 0 ? maxRowCount : Long.MAX_VALUE)
-                .ifPresentOrElse(writer::writeCommandComplete, () -> writer.writeEmptyMessage('s'));
+                .ifPresentOrElse(tag -> pendingTag = tag, () -> writer.writeEmptyMessage('s'));
+    }
+
+    private void writePendingTag() {
+        if (pendingTag != null) {
+            writer.writeCommandComplete(pendingTag);
+            pendingTag = null;
+        }
     }
 
     private void handleClose(FrontendMessage message) {

@@ -107,7 +107,7 @@ public final class FileReplicator {
                 target -> copier.requestNewCopies(target, files, holderNames, placementGroup));
     }
 
-    /** A stalled target is replaced too. It is used, and awaited, only if the file would otherwise have too few replicas. */
+    /** A stalled target is replaced too. It is tried briefly if no other is left, and awaited only if the file would have too few replicas. */
     private List<String> addHolders(
             long writeId,
             long startIndex,
@@ -124,6 +124,11 @@ public final class FileReplicator {
             Set<String> avoidedNames = new HashSet<>(stalledTargets.listNames());
             avoidedNames.addAll(triedNames);
             List<String> targetNames = placement.chooseWorkers(startIndex, holderNames, avoidedNames);
+            if (targetNames.isEmpty()) {
+                Set<String> unretriableNames = new HashSet<>(stalledTargets.listUnretriableNames());
+                unretriableNames.addAll(triedNames);
+                targetNames = placement.chooseWorkers(startIndex, holderNames, unretriableNames);
+            }
             if (holderNames.size() + targetNames.size() < placement.getMinimumCount()) {
                 targetNames = placement.chooseWorkers(startIndex, holderNames, triedNames);
             }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The workers that have stopped answering copy requests although the membership lists them, as with a blocked disk. One
@@ -34,6 +35,10 @@ final class StalledTargets {
 
     private static final long MIN_BYTES_PER_SECOND = 2 << 20;
     private static final Duration FAILURE_MEMORY = Duration.ofSeconds(30);
+
+    /** After this time a file that would lack a replica tries a failed target again, with the timeout of a suspect. */
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
     private static final long POLL_MILLIS = 200;
 
     /** @param copy the stall lasts while it runs, and for FAILURE_MEMORY after sinceNanos if it has failed */
@@ -67,6 +72,16 @@ final class StalledTargets {
         return Set.copyOf(stallsByName.keySet());
     }
 
+    /** Returns those of listNames whose last copy still runs, or has just failed. */
+    Set<String> listUnretriableNames() {
+        long nowNanos = clock.getNanos();
+        return stallsByName.entrySet().stream()
+                .filter(entry -> !entry.getValue().copy.isDone()
+                        || nowNanos - entry.getValue().sinceNanos < RETRY_DELAY.toNanos())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
     /**
      * Blocks until copy is done, and returns false if targetName stalls first.
      *
@@ -88,7 +103,10 @@ final class StalledTargets {
         });
         while (!Futures.awaitResult(done.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
             long nowNanos = clock.getNanos();
-            long timeoutNanos = fullTimeoutNanos / (isSuspect(writeId, targetName) ? SUSPECT_TIMEOUT_DIVISOR : 1);
+            long timeoutNanos = fullTimeoutNanos
+                    / (isSuspect(writeId, targetName) || stallsByName.containsKey(targetName)
+                            ? SUSPECT_TIMEOUT_DIVISOR
+                            : 1);
             if (nowNanos - startNanos > timeoutNanos
                     && nowNanos - successNanosByName.getOrDefault(targetName, startNanos) > timeoutNanos) {
                 stallsByName.put(targetName, new Stall(incarnation, copy, nowNanos));

@@ -138,6 +138,31 @@ class FileReplicatorTest {
         }
     }
 
+    @Test
+    void triesAFailedTargetAgainIfAFileWouldLackAReplica() {
+        AtomicLong nowNanos = new AtomicLong();
+        WorkerInfo reachable = workers.getInfo("b");
+        try (NettyTransport cutOff = NettyTransport.start(TransportConfig.forLoopback("cut-off"))) {
+            cutOff.registerHandler(ClusterServices.COPY_MESSAGE, message -> {
+                nowNanos.addAndGet(TransportConfig.DEFAULT_SILENCE_TIMEOUT.toNanos());
+                message.respondWithError(new NyalaException(SqlState.CONNECTION_FAILURE, "worker a is silent"));
+            });
+            workers.putInfo(WorkerInfo.createAlive("b", reachable.incarnation(), cutOff.getLocalAddress(), "b"));
+            cutOff.setIncarnation(reachable.incarnation());
+            workers.killWorker("d");
+            TestWorkers.Worker source = workers.getWorker("a");
+            FileReplicator replicator =
+                    new FileReplicator(source.services(), source.replicas(), source.copier(), nowNanos::get);
+            List<FileIdentity> files = List.of(new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum()));
+            assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactly("a", "c");
+
+            workers.putInfo(reachable);
+            nowNanos.addAndGet(Duration.ofSeconds(2).toNanos());
+
+            assertThat(replicator.completeReplicas(files, List.of("a"))).containsExactlyInAnyOrder("a", "b", "c");
+        }
+    }
+
     /** Worker b never answers. Each reading of the clock takes 100 ms. */
     @Test
     void waitsOnlyBrieflyForATargetThatTheStatementFoundSilent() {

@@ -44,7 +44,7 @@ public interface ClientSession extends AutoCloseable {
     /** Commits the statements since the last call, unless they belong to a transaction block. */
     void commitImplicitTransaction();
 
-    /** Records that the client has asked for the results so far, although its implicit transaction has not committed. */
+    /** Records that the client has asked for the results so far, although its implicit transaction has not committed. Throws if its rows have a duplicate key. */
     void recordFlush();
 
     /** Rolls back an implicit transaction, or marks a transaction block as failed. */

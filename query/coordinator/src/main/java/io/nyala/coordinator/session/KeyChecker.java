@@ -58,10 +58,13 @@ public record KeyChecker(StatementContext context) {
         });
     }
 
-    /** Reports a duplicate at its own statement, although rows will be written later. buffer does not have them yet. */
+    /** Reports a duplicate at its own statement, although rows will be written later. After a concurrent ALTER only that write checks them. */
     void checkBufferedRows(SnapshotScope scope, InsertBuffer buffer, List<List<Object>> rows) {
         TableMetadata table =
-                scope.getSnapshot().findTable(buffer.getTable().getId()).orElseThrow();
+                scope.getSnapshot().findTable(buffer.getTable().getId()).orElse(null);
+        if (table == null || !table.getColumns().equals(buffer.getTable().getColumns())) {
+            return;
+        }
         PrimaryKey key = PrimaryKey.of(table);
         if (!key.isDefined() || context.getTransaction().isRepeated(scope.getSnapshot())) {
             return;

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.common.share.ShareOwner;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.metadata.access.Role;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Lets a worker write tables by itself, as the administrator. */
+/** Lets a worker write tables by itself, with the administrator's privileges, and without the limits of that role or its group. */
 public final class MaintenanceTransaction {
     private MaintenanceTransaction() {}
 
@@ -29,6 +30,7 @@ public final class MaintenanceTransaction {
         try (ProtocolSession client = openSession(services, administrator, new InternalChannel())) {
             StatementContext context = new StatementContext(client.getSession(), "", Parameters.NONE);
             try {
+                context.getTrackedQuery().updateInfo(info -> info.setRoleId(ShareOwner.SYSTEM.roleId()));
                 statement.accept(context);
                 client.getSession().commitTransaction(context);
             } finally {

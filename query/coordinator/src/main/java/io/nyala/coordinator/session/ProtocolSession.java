@@ -147,6 +147,7 @@ public final class ProtocolSession implements ClientSession {
         Transaction transaction = session.findTransaction();
         if (transaction != null && transaction.hasChanges()) {
             transaction.addStatements(1);
+            session.checkDeferredKeys();
         }
     }
 

@@ -9,6 +9,7 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.transaction.CatalogCalls;
 import io.nyala.coordinator.transaction.CommitClients;
 import io.nyala.coordinator.transaction.Committer;
+import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.Producer;
 import io.nyala.coordinator.transaction.TemporarySchema;
 import io.nyala.coordinator.transaction.Transaction;
@@ -219,6 +220,28 @@ public final class Session {
         result.ifPresent(this::recordCommit);
         result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
         return result;
+    }
+
+    /** Checks the keys of the buffered rows for which no statement has, as part of the last statement. */
+    void checkDeferredKeys() {
+        StatementContext context = new StatementContext(this, "", Parameters.NONE);
+        try {
+            for (InsertBuffer buffer :
+                    getTransaction().getPendingChanges().getInsertBuffers().values()) {
+                List<List<Object>> rows = buffer.takeUncheckedRows();
+                if (!rows.isEmpty()) {
+                    cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
+                    new KeyChecker(context)
+                            .checkBufferedRows(context.getScopes().planFenced(scope -> scope), buffer, rows);
+                }
+            }
+        } catch (NyalaException e) {
+            Optional.ofNullable(uncommittedStatement).ifPresent(statement -> statement.finishStatement(e));
+            throw e;
+        } finally {
+            cancellation.finishStatement();
+            context.finishStatement(null);
+        }
     }
 
     /** Records that another session may send a commit with this one's rows. */

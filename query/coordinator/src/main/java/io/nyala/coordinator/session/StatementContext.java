@@ -272,6 +272,8 @@ public final class StatementContext {
         InsertBuffer buffer = buffers.computeIfAbsent(table.getId(), _ -> emptyBuffer);
         if (getTransaction().isBlock() && upsertWriter == null) {
             new KeyChecker(this).checkBufferedRows(scopes.findScope().orElseThrow(), buffer, rows);
+        } else if (upsertWriter == null) {
+            buffer.deferKeyCheck(rows);
         }
         rows.forEach(buffer::addRow);
         if (buffers.values().stream().mapToLong(InsertBuffer::getByteCount).sum() > MAX_BUFFERED_BYTES

@@ -26,6 +26,10 @@ public final class InsertBuffer {
     private final List<Batch> batches = new ArrayList<>();
     private final List<List<Object>> openRows = new ArrayList<>();
     private final Set<List<Object>> keys = new TreeSet<>(Values::compareLists);
+
+    /** The rows whose keys have not been checked, since no client has seen the results of their statements. */
+    private final List<List<Object>> uncheckedRows = new ArrayList<>();
+
     private final @Nullable ConflictAction conflictAction;
     /** With a conflictAction, this has all rows: each is the result of the statements with its key. */
     private final Map<List<Object>, List<Object>> rowsByKey = new LinkedHashMap<>();
@@ -80,6 +84,19 @@ public final class InsertBuffer {
     /** Returns false if a buffered row already has the primary key values. */
     public boolean addKey(List<Object> values) {
         return keys.add(values);
+    }
+
+    public void deferKeyCheck(List<List<Object>> rows) {
+        if (!keyIndexes.isEmpty()) {
+            uncheckedRows.addAll(rows);
+        }
+    }
+
+    /** Returns the rows of all calls of deferKeyCheck since the last call. */
+    public List<List<Object>> takeUncheckedRows() {
+        List<List<Object>> rows = List.copyOf(uncheckedRows);
+        uncheckedRows.clear();
+        return rows;
     }
 
     public void addRow(List<Object> row) {

@@ -3,6 +3,7 @@ package io.nyala.runtime.attempt;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.share.ShareOwner;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.QueryShare;
 import io.nyala.execution.cache.AggregateCache;
@@ -37,12 +38,16 @@ import io.nyala.worker.exchange.ExchangeService;
 import io.nyala.worker.proto.ResourceRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
 
 /** Admits planned statements and runs them on the cluster. It also hosts this worker's fragments of all coordinators. */
 public final class QueryRunner {
+    /** Owns the queries of no client. It has no limits and no group. */
+    private static final Role SYSTEM_ROLE = new Role(ShareOwner.SYSTEM.roleId(), "", false, false, null, List.of());
+
     /** The catalog keeps removed files for longer than this, so a pinned snapshot stays readable. */
     public static final Duration MAX_QUERY_TIME = Duration.ofHours(1);
 
@@ -133,6 +138,7 @@ public final class QueryRunner {
         Role role = metadata.getSnapshot()
                 .findRole(roleId)
                 .or(() -> request.snapshot().findRole(roleId))
+                .or(() -> Optional.of(SYSTEM_ROLE).filter(system -> system.id() == roleId))
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
         QueryResult result = new CachedQuery(cache, cacheAdmission, spools, query)

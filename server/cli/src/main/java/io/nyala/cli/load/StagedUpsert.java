@@ -34,16 +34,23 @@ record StagedUpsert(String sqlName, List<String> keyNames) {
             throw new NyalaException(SqlState.DATA_EXCEPTION, "--upsert needs files that all have the same columns")
                     .withHint("Load the files with other columns separately.");
         }
-        String assignments = staging.inputColumnLists().stream()
+        List<String> inputNames = staging.inputColumnLists().stream()
                 .flatMap(List::stream)
                 .map(Column::name)
+                .toList();
+        // A load label compares this text, so it names no column that a later ALTER could add.
+        String columnList = joinNames(staging.columns().stream()
+                .map(Column::name)
+                .filter(name -> inputNames.contains(name) || keyNames.contains(name)));
+        String assignments = inputNames.stream()
                 .filter(name -> !keyNames.contains(name))
                 .map(name -> "%s = excluded.%1$s".formatted(SqlQuoting.quoteIdentifier(name)))
                 .collect(Collectors.joining(", "));
-        return "INSERT INTO %s AS target (%s) SELECT * FROM %s ON CONFLICT (%s) DO %s"
+        return "INSERT INTO %s AS target (%s) SELECT %s FROM %s ON CONFLICT (%s) DO %s"
                 .formatted(
                         sqlName,
-                        joinNames(staging.columns().stream().map(Column::name)),
+                        columnList,
+                        columnList,
                         STAGING_NAME,
                         joinNames(keyNames.stream()),
                         assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);

@@ -64,6 +64,40 @@ class LiveTableOptionTest extends ClientTestBase {
         }
     }
 
+    @Test
+    void labelledUpsertIsRepeatableAfterANewColumn(@TempDir Path directory) throws Exception {
+        execute("CREATE TABLE t (id integer, day integer, note text, PRIMARY KEY (id, day))");
+        Path file = Files.writeString(directory.resolve("notes.csv"), "id,day,note\n1,2,loaded\n");
+        Object[] arguments = {
+            "load", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", "--upsert", "--label", "monday", file
+        };
+        CommandRun.executeCommand(arguments).checkSuccess();
+        execute("ALTER TABLE t ADD carrier text; UPDATE t SET note = 'later'");
+
+        CommandRun.executeCommand(arguments).checkSuccess();
+
+        assertThat(query("TABLE t")).containsExactly("1|2|later|null");
+    }
+
+    @Test
+    void vacuumFullUnderRepeatableReadFailsOnlyAfterAConcurrentChange() throws SQLException {
+        execute("CREATE TABLE t AS SELECT id, md5(id::text) AS note FROM generate_series(1, 1000) AS id");
+        execute("SET deletion_vectors = always", "DELETE FROM t WHERE id = 1");
+        String deletedRows = "SELECT sum(deleted_row_count) FROM system.files WHERE schema_name = current_schema";
+        try (Connection owner = openConnection(1, Map.of())) {
+            query(owner, "SET default_transaction_isolation = 'repeatable read'");
+            query(owner, "BEGIN; SELECT 1");
+            execute("DELETE FROM t WHERE id = 2");
+            assertFails(owner, "VACUUM FULL t", "40001");
+            query(owner, "ROLLBACK");
+            assertThat(query(deletedRows)).containsExactly("2");
+
+            query(owner, "VACUUM FULL t");
+        }
+        assertThat(query(deletedRows)).containsExactly("0");
+        assertThat(query("SELECT count(*), min(id) FROM t")).containsExactly("998|3");
+    }
+
     private CommandRun runLoad(String option, Path file) {
         return CommandRun.executeCommand(
                 "load",

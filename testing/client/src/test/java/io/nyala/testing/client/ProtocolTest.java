@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProtocolTest extends ClientTestBase {
     private static final byte[] SYNC = encodeMessage('S');
@@ -154,6 +156,22 @@ class ProtocolTest extends ClientTestBase {
     void statementsOfOneMessageShareTheirTimestamp() throws IOException {
         client.sendBytes(encodeMessage('Q', "SELECT pg_sleep(0.01); SELECT WHERE now() = statement_timestamp()"));
         assertThat(client.readSummaries('Z')).endsWith("D", "C:SELECT 1", "Z:I");
+    }
+
+    /** psycopg and pg-cursor expect no error after the last command tag, except from a deferred constraint. */
+    @ParameterizedTest
+    @CsvSource({"H, 1", "H, 2", "S, 1", "S, 2"})
+    void duplicateKeyReplacesTheLastTagBeforeFlushOrSync(char messageType, int id) throws IOException, SQLException {
+        execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        client.sendBytes(
+                encodeParse("INSERT INTO t VALUES (2)"), encodeBind(""), encodeExecute("", 0), encodeMessage('H'));
+        assertThat(client.readSummaries('C')).containsExactly("1", "2", "C:INSERT 0 1");
+
+        client.sendBytes(encodeParse("INSERT INTO t VALUES (" + id + ")"), encodeBind(""), encodeExecute("", 0));
+        client.sendBytes(messageType == 'H' ? encodeMessage('H') : new byte[0], SYNC);
+
+        assertThat(client.readSummaries('Z')).containsExactly("1", "2", "E:23505", "Z:I");
+        assertThat(query("TABLE t")).containsExactly("1");
     }
 
     @Test

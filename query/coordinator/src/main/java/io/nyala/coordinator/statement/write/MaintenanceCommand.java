@@ -13,6 +13,7 @@ import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.relation.Relation;
@@ -20,6 +21,8 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * ANALYZE and VACUUM. VACUUM FULL rewrites the files that have deleted rows. The other forms only check their names: writes
@@ -49,7 +52,14 @@ public record MaintenanceCommand(Statement.Maintenance maintenance) implements C
     private static void removeDeletedRows(StatementContext context, int tableId) {
         context.checkWritable("VACUUM");
         new FileLocker(context).lockTable(tableId);
-        context.getScopes().discardScope();
+        MetadataSnapshot pinned = context.getTransaction().getPinnedSnapshot();
+        // REPEATABLE READ has no new snapshot, and fails here only if a file to rewrite has changed.
+        if (pinned == null
+                || !findFileIdsWithDeletedRows(pinned, tableId)
+                        .equals(findFileIdsWithDeletedRows(
+                                context.getSession().getServices().metadata().getSnapshot(), tableId))) {
+            context.getScopes().discardScope();
+        }
         SnapshotScope scope = context.getScope();
         TableMetadata table = scope.getSnapshot().findTable(tableId).orElse(null);
         List<DataFile> files = table == null
@@ -84,5 +94,13 @@ public record MaintenanceCommand(Statement.Maintenance maintenance) implements C
                                         .toList(),
                                 result.statistics())),
                 KeyChecker.KeySource.MOVED);
+    }
+
+    private static Set<Long> findFileIdsWithDeletedRows(MetadataSnapshot snapshot, int tableId) {
+        return snapshot.findTable(tableId).stream()
+                .flatMap(TableMetadata::streamFiles)
+                .filter(file -> file.deletionVector() != null)
+                .map(DataFile::fileId)
+                .collect(Collectors.toSet());
     }
 }

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -15,6 +17,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -109,6 +112,39 @@ class StreamingAppendTest {
     }
 
     @Test
+    void limitsOfTheAdministratorDelayNeitherBatchesNorTheAuditLog() throws Exception {
+        cluster.query(
+                "CREATE TABLE unlimited (id integer); CREATE USER loader PASSWORD 'secret-1'; GRANT ALL ON unlimited TO loader");
+        cluster.query("CREATE USER observer SUPERUSER PASSWORD 'secret-1'");
+        cluster.query(
+                "CREATE RESOURCE GROUP single WITH (max_concurrent_queries = 1); ALTER ROLE admin RESOURCE GROUP single");
+        try (Connection sleeper = cluster.nodes().openConnection(1);
+                Statement sleep = sleeper.createStatement();
+                Connection observer = openConnectionAs("observer")) {
+            Thread.startVirtualThread(new FutureTask<>(() -> sleep.execute("SELECT pg_sleep(170)")));
+            try {
+                waitUntil(
+                        "the group's slot is taken",
+                        () -> !executeSql(observer, "SELECT FROM system.resource_groups WHERE running_query_count > 0")
+                                .isEmpty());
+                runClients(() -> openConnectionAs("loader"), (connection, index) -> {
+                    executeSql(connection, "SET statement_timeout = '60s'");
+                    executeSql(connection, "INSERT INTO unlimited VALUES (" + index + ")");
+                });
+                String newestFile = "SELECT max(file_id) FROM system.files WHERE table_name = 'audit_log'";
+                List<List<String>> earlierFile = executeSql(observer, newestFile);
+                executeSql(observer, "CREATE TABLE audited (id integer)");
+                waitUntil(
+                        "the audit log is loaded",
+                        () -> !executeSql(observer, newestFile).equals(earlierFile));
+            } finally {
+                sleep.cancel();
+                executeSql(observer, "ALTER ROLE admin RESOURCE GROUP NONE");
+            }
+        }
+    }
+
+    @Test
     void aCancelledInsertLeavesItsBatch() throws Exception {
         cluster.query("CREATE TABLE blocked (id integer PRIMARY KEY)");
         try (Connection holder = cluster.nodes().openConnection(1)) {
@@ -190,12 +226,20 @@ class StreamingAppendTest {
         return Long.parseLong(cluster.query("SELECT metadata_version()").getFirst());
     }
 
-    /** Starts all clients at once, on the first worker. */
+    private static Connection openConnectionAs(String userName) throws SQLException {
+        return DriverManager.getConnection(cluster.nodes().getJdbcUrl(0), userName, "secret-1");
+    }
+
     private static void runClients(Client client) throws Exception {
+        runClients(() -> cluster.nodes().openConnection(0), client);
+    }
+
+    /** Starts all clients at once, on the first worker. */
+    private static void runClients(Callable<Connection> connector, Client client) throws Exception {
         CyclicBarrier barrier = new CyclicBarrier(CLIENT_COUNT);
         List<Callable<Void>> tasks = IntStream.range(0, CLIENT_COUNT)
                 .<Callable<Void>>mapToObj(index -> () -> {
-                    try (Connection connection = cluster.nodes().openConnection(0)) {
+                    try (Connection connection = connector.call()) {
                         barrier.await();
                         client.runClient(connection, index);
                     }
