@@ -1,6 +1,8 @@
 package io.nyala.execution;
 
 import io.nyala.common.Futures;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.derived.EntryBuilder;
@@ -10,6 +12,7 @@ import io.nyala.function.SessionFunctions;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.Batch;
+import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +20,17 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Runs plans over single files as queries of this worker, each on one thread at a time. isBackground is that of QueryShare. */
-public record LocalFileQuery(ExecutionEngine engine, boolean isBackground) implements EntryBuilder.FileQuery {
+/**
+ * Runs plans over single files as queries of this worker, each on one thread at a time, and within a limit on processor time.
+ *
+ * @param isBackground that of QueryShare
+ * @param cancellationCheck runs at intervals, and stops the query by throwing. An interrupt stops it too
+ */
+public record LocalFileQuery(ExecutionEngine engine, boolean isBackground, Runnable cancellationCheck)
+        implements EntryBuilder.FileQuery {
+    private static final Duration BASE_CPU_LIMIT = Duration.ofSeconds(10);
+    /** About a hundred times the cost of an aggregate. A join that multiplies the rows exceeds it. */
+    private static final Duration CPU_LIMIT_PER_ROW = Duration.ofNanos(10_000);
 
     @Override
     public void runPlan(PlanNode root, List<ScanSplit> splits, ZoneId zone, Predicate<Batch> consumer) {
@@ -31,10 +43,26 @@ public record LocalFileQuery(ExecutionEngine engine, boolean isBackground) imple
                 new LocalResultSink(consumer),
                 1,
                 null);
-        Futures.awaitResult(engine.startQuery(
-                        List.of(assignment),
-                        new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE),
-                        new QueryShare(ShareOwner.SYSTEM, isBackground, 0, Long.MAX_VALUE, Long.MAX_VALUE))
-                .getCompletionFuture());
+        QueryHandle query = engine.startQuery(
+                List.of(assignment),
+                new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE),
+                new QueryShare(ShareOwner.SYSTEM, isBackground, 0, Long.MAX_VALUE, Long.MAX_VALUE));
+        Duration cpuLimit = BASE_CPU_LIMIT.plus(CPU_LIMIT_PER_ROW.multipliedBy(splits.stream()
+                .mapToLong(split -> split.file().getPhysicalRowCount())
+                .sum()));
+        try {
+            Futures.awaitResult(query.getCompletionFuture(), () -> {
+                cancellationCheck.run();
+                if (query.getStatistics().cpuNanos() > cpuLimit.toNanos()) {
+                    throw new NyalaException(
+                            SqlState.PROGRAM_LIMIT_EXCEEDED,
+                            "the build for a file takes more than %d s of processor time"
+                                    .formatted(cpuLimit.toSeconds()));
+                }
+            });
+        } catch (NyalaException e) {
+            query.cancelQuery(e);
+            throw e;
+        }
     }
 }

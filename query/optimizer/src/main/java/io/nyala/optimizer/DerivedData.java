@@ -16,6 +16,22 @@ public interface DerivedData {
         return null;
     }
 
+    /** Returns the indexes alone. */
+    default DerivedData withoutRollups() {
+        DerivedData indexes = this;
+        return new DerivedData() {
+            @Override
+            public List<Rollup> listRollups(int tableId) {
+                return List.of();
+            }
+
+            @Override
+            public @Nullable TableIndex findIndex(int tableId, int columnId, DataType type) {
+                return indexes.findIndex(tableId, columnId, type);
+            }
+        };
+    }
+
     default boolean acceptsProposals() {
         return false;
     }

@@ -53,6 +53,19 @@ public record PlanningContext(
                 snapshot, evaluationContext, columnAllocator, workerCount, nodeMemoryBytes, rules, derivedData);
     }
 
+    public PlanningContext withoutRollups() {
+        return derivedData == DerivedData.NONE
+                ? this
+                : new PlanningContext(
+                        snapshot,
+                        evaluationContext,
+                        columnAllocator,
+                        workerCount,
+                        nodeMemoryBytes,
+                        disabledRules,
+                        derivedData.withoutRollups());
+    }
+
     /** Whether to apply a valid rewrite for which the estimates say isBeneficial. */
     public boolean acceptsRewrite(boolean isBeneficial) {
         return isBeneficial || !isEnabled(OptionalRule.CHECK_BENEFITS);

@@ -52,6 +52,38 @@ class RollupProposalTest {
                 .hasSize(1);
     }
 
+    @Test
+    void proposesNoAggregateThatCanFailOverHiddenRows() {
+        for (String call : List.of("sum(1e308::float8)", "approx_percentile(1, weight)")) {
+            String sql = "SELECT " + call + " FROM shipments GROUP BY status";
+            assertThat(listProposals(sql, Pruning.UNRESTRICTED)).as(sql).hasSize(1);
+            assertThat(listProposals(sql, Pruning.DEFERRED)).as(sql).isEmpty();
+        }
+    }
+
+    @Test
+    void proposesNoStatesThatGrowLikeTheRows() {
+        for (String call : List.of(
+                "count(DISTINCT customer_id)",
+                "approx_count_distinct(customer_id)",
+                "approx_percentile(weight, 0.5)")) {
+            assertThat(listProposals("SELECT " + call + " FROM shipments GROUP BY depot_id, status"))
+                    .as(call)
+                    .isEmpty();
+            assertThat(listProposals("SELECT " + call + " FROM shipments GROUP BY day"))
+                    .as(call)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void proposesNoJoinThatMultipliesRows() {
+        String format = "SELECT sum(shipments.id * customers.id) FROM shipments JOIN customers ON %s WHERE status = 1";
+        assertThat(listProposals(format.formatted("customer_id = customers.id")))
+                .hasSize(1);
+        assertThat(listProposals(format.formatted("weight = region_id"))).isEmpty();
+    }
+
     private static List<Rollup> listProposals(String sql) {
         return listProposals(sql, null);
     }

@@ -45,6 +45,9 @@ public final class DerivedSet {
     private final Path relativeDirectory;
     private final Map<ByteString, DerivedEntry> entriesBySourceKey = new ConcurrentHashMap<>();
     private final Map<DerivedFile, List<DerivedEntry>> entriesByFile = new ConcurrentHashMap<>();
+    /** The files of earlier processes. */
+    private final Set<DerivedFile> loadedFiles = ConcurrentHashMap.newKeySet();
+
     private final Set<DerivedFile> removedFiles = ConcurrentHashMap.newKeySet();
     private final AtomicLong lossCount = new AtomicLong();
     private final List<PendingEntry> pendingEntries = new ArrayList<>();
@@ -135,14 +138,21 @@ public final class DerivedSet {
         }
     }
 
-    /** Drops the entries of all other sources, frees their space once that is half of a file, and merges small files. */
+    /**
+     * Drops the entries of all other sources, frees their space once that is half of a file, and merges small files. A file of an
+     * earlier process keeps no dropped entry, so a restart erases the values of deleted rows.
+     */
     public void retainEntries(Set<ByteString> sourceKeys) throws IOException {
         entriesBySourceKey.keySet().retainAll(sourceKeys);
+        List<DerivedFile> erasedFiles = new ArrayList<>();
         List<DerivedFile> obsoleteFiles = new ArrayList<>();
         Map<Integer, List<DerivedFile>> filesBySizeClass = new HashMap<>();
         entriesByFile.forEach((file, entries) -> {
             long byteCount = countBytes(entries.stream());
-            if (countBytes(entries.stream().filter(this::isCurrent)) < byteCount / 2) {
+            if (loadedFiles.contains(file) && !entries.stream().allMatch(this::isCurrent)) {
+                erasedFiles.add(file);
+                obsoleteFiles.add(file);
+            } else if (countBytes(entries.stream().filter(this::isCurrent)) < byteCount / 2) {
                 obsoleteFiles.add(file);
             } else if (byteCount < TARGET_FILE_BYTES / 2) {
                 filesBySizeClass
@@ -157,6 +167,8 @@ public final class DerivedSet {
         try {
             rewriteFiles(obsoleteFiles);
         } finally {
+            // These remain only after an error, such as a full disk.
+            erasedFiles.stream().filter(this::removeFile).forEach(_ -> lossCount.incrementAndGet());
             deleteRemovedFiles();
         }
     }
@@ -170,6 +182,7 @@ public final class DerivedSet {
             List<DerivedEntry> entries = file.readEntries();
             if (!entries.isEmpty()) {
                 publishFile(file, entries);
+                loadedFiles.add(file);
                 return;
             }
         } catch (IOException e) {
@@ -252,6 +265,7 @@ public final class DerivedSet {
         List<DerivedEntry> entries = entriesByFile.remove(file);
         if (entries != null) {
             entries.forEach(entry -> entriesBySourceKey.remove(entry.sourceKey(), entry));
+            loadedFiles.remove(file);
             removedFiles.add(file);
         }
         return entries != null;

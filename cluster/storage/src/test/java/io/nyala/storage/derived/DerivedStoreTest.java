@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +56,22 @@ class DerivedStoreTest {
                 .forEach(index -> assertThat(readContent(index)).contains(getContent(index)));
         new DerivedStore(disks).retainSets(Set.of());
         assertThat(listFiles()).isEmpty();
+    }
+
+    @Test
+    void restartErasesEveryDroppedEntry() throws IOException {
+        for (int index = 0; index < 9; index++) {
+            set.addEntry(getKey(index), index, getContent(index));
+        }
+        set.flushEntries();
+        set = new DerivedStore(disks).openSet(DIGEST);
+        set.retainEntries(
+                IntStream.range(0, 8).mapToObj(DerivedStoreTest::getKey).collect(Collectors.toSet()));
+        assertThat(listFiles()).hasSize(1);
+        assertThat(Files.readAllBytes(listFiles().getFirst()))
+                .asString(StandardCharsets.ISO_8859_1)
+                .doesNotContain(getContent(8).toStringUtf8());
+        assertThat(readContent(7)).contains(getContent(7));
     }
 
     @Test

@@ -111,8 +111,7 @@ final class AdvisorService implements AutoCloseable {
             DerivedStatusResponse statuses = Futures.awaitResult(statusCollector.get());
             rollups = advisor.findObsoleteRollups(
                     snapshot,
-                    rollup -> statuses.getStatusesByObjectIdOrDefault(rollup.id(), DerivedStatus.getDefaultInstance())
-                            .getLastUseMicros());
+                    rollup -> statuses.getStatusesByObjectIdOrDefault(rollup.id(), DerivedStatus.getDefaultInstance()));
         }
         rollups.forEach(rollup -> commitChange(new Change.DropObject(rollup.id())));
     }

@@ -1,6 +1,8 @@
 package io.nyala.coordinator.derived;
 
+import io.nyala.common.FatalErrors;
 import io.nyala.common.NyalaException;
+import io.nyala.common.ServiceSteps;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.object.CatalogObject;
@@ -33,8 +35,13 @@ final class BuildLoop implements AutoCloseable {
         /** Does a bounded amount of work. Returns the state of each set of object, or none if it has no data of this kind. */
         List<DerivedStatus> updateObject(MetadataSnapshot snapshot, CatalogObject object) throws IOException;
 
-        /** Deletes the data of the objects that the pass has not updated, and returns whether work is still pending. */
+        /** Deletes the data of the objects that the pass has not updated, and returns whether the next pass has work at once. */
         boolean finishPass() throws IOException;
+
+        /** Whether a build continues between the passes. */
+        default boolean hasRunningBuild() {
+            return false;
+        }
     }
 
     /** @param minPassInterval bounds the rate of the passes that requestPass starts */
@@ -45,10 +52,10 @@ final class BuildLoop implements AutoCloseable {
     }
 
     void startThread() {
-        Thread.ofVirtual().name("derived-data").start(this::runPasses);
+        Thread.ofVirtual().name("derived-data").start(FatalErrors.wrapEssential(this::runPasses));
     }
 
-    /** The result is that of finishPass, in a pass that starts after this call. */
+    /** The result tells whether work is pending after a pass that starts after this call. */
     CompletableFuture<Boolean> requestPass() {
         CompletableFuture<Boolean> pass = nextPass;
         wakeups.release();
@@ -75,8 +82,9 @@ final class BuildLoop implements AutoCloseable {
                 wakeups.drainPermits();
                 CompletableFuture<Boolean> pass = nextPass;
                 nextPass = new CompletableFuture<>();
-                pass.complete(runPass(metadata.getSnapshot()));
-                if (!pass.resultNow()) {
+                boolean hasBacklog = runPass(metadata.getSnapshot());
+                pass.complete(hasBacklog || builder.hasRunningBuild());
+                if (!hasBacklog) {
                     Thread.sleep(minPassInterval);
                     boolean _ = wakeups.tryAcquire(MAX_PASS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
                 }
@@ -89,29 +97,34 @@ final class BuildLoop implements AutoCloseable {
     private boolean runPass(MetadataSnapshot snapshot) {
         DerivedStatusResponse.Builder response =
                 DerivedStatusResponse.newBuilder().setMetadataVersion(snapshot.getVersion());
-        try {
-            for (CatalogObject object : snapshot.getObjects().getObjectsById().values()) {
-                updateObject(snapshot, object).stream()
-                        .reduce(DerivedDataService::addStatuses)
-                        .ifPresent(status -> response.putStatusesByObjectId(object.id(), status));
-            }
-            // Before its first metadata, a worker would delete everything.
-            return snapshot.getVersion() > 0 && !isClosed && builder.finishPass();
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot maintain rollups and indexes: {}", e.toString());
-            return false;
-        } finally {
-            statuses = response.build();
-        }
+        boolean hasBacklog = ServiceSteps.callStep(
+                () -> {
+                    for (CatalogObject object :
+                            snapshot.getObjects().getObjectsById().values()) {
+                        updateObject(snapshot, object).stream()
+                                .reduce(DerivedDataService::addStatuses)
+                                .ifPresent(status -> response.putStatusesByObjectId(object.id(), status));
+                    }
+                    // Before its first metadata, a worker would delete everything.
+                    return snapshot.getVersion() > 0 && !isClosed && builder.finishPass();
+                },
+                failure -> {
+                    LOG.warn("Cannot maintain rollups and indexes: {}", failure.toString());
+                    return false;
+                });
+        statuses = response.build();
+        return hasBacklog;
     }
 
     private List<DerivedStatus> updateObject(MetadataSnapshot snapshot, CatalogObject object) {
-        try {
-            return isClosed ? List.of() : builder.updateObject(snapshot, object);
-        } catch (IOException | NyalaException e) {
-            return List.of(DerivedStatus.newBuilder()
-                    .setError("cannot write: " + e.getMessage())
-                    .build());
-        }
+        return ServiceSteps.callStep(
+                () -> isClosed ? List.of() : builder.updateObject(snapshot, object),
+                failure -> List.of(DerivedStatus.newBuilder()
+                        .setError(
+                                failure instanceof IOException
+                                        ? "cannot write: " + failure.getMessage()
+                                        : "cannot build: "
+                                                + NyalaException.from(failure).getMessage())
+                        .build()));
     }
 }

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 
 /** Maintains entries that this worker computes from its files: those of rollups, or the lists of indexes. */
 final class DerivedDataBuilder implements BuildLoop.PartBuilder {
@@ -33,6 +34,7 @@ final class DerivedDataBuilder implements BuildLoop.PartBuilder {
     private final DerivedDataService.Environment environment;
     private final ObjectKind kind;
     private final SharedStore store;
+    private final SetMaintainer.Services setServices;
     private final BuildBudget declaredBudget;
     private final BuildBudget automaticBudget;
     private final Map<ByteString, SetMaintainer> maintainersByDigest = new HashMap<>();
@@ -46,7 +48,10 @@ final class DerivedDataBuilder implements BuildLoop.PartBuilder {
         this.kind = kind;
         this.store = store;
         int threadCount = environment.engine().getThreadCount();
-        declaredBudget = new BuildBudget(threadCount, Long.MAX_VALUE, System::nanoTime);
+        setServices = new SetMaintainer.Services(
+                environment.engine(), this::locateSplit, new Semaphore(threadCount, true), service::requestPasses);
+        // Above the threads of all short and long builds, so it never delays one.
+        declaredBudget = new BuildBudget(2.0 * threadCount + 1, Long.MAX_VALUE, System::nanoTime);
         automaticBudget =
                 new BuildBudget(AUTOMATIC_PROCESSOR_SHARE * threadCount, automaticLimitBytes, System::nanoTime);
     }
@@ -77,6 +82,11 @@ final class DerivedDataBuilder implements BuildLoop.PartBuilder {
 
     @Override
     public boolean finishPass() throws IOException {
+        maintainersByDigest.forEach((digest, maintainer) -> {
+            if (!updatedDigests.contains(digest)) {
+                maintainer.cancelBuilds();
+            }
+        });
         maintainersByDigest.keySet().retainAll(updatedDigests);
         updatedDigests.clear();
         store.retainSets(this, maintainersByDigest.keySet());
@@ -85,6 +95,11 @@ final class DerivedDataBuilder implements BuildLoop.PartBuilder {
                 .mapToLong(maintainer -> maintainer.getStatus().getSizeBytes())
                 .sum());
         return maintainersByDigest.values().stream().anyMatch(SetMaintainer::hasBacklog);
+    }
+
+    @Override
+    public boolean hasRunningBuild() {
+        return maintainersByDigest.values().stream().anyMatch(SetMaintainer::hasRunningBuild);
     }
 
     private DerivedStatus updateSet(MetadataSnapshot snapshot, CatalogObject object, EntryBuilder builder)
@@ -109,20 +124,15 @@ final class DerivedDataBuilder implements BuildLoop.PartBuilder {
                         && layout.definition().joined() != null
                 ? new PairLister(layout)
                 : null;
-        SourceList sources =
-                isAutomatic || table.isExternal() ? new RequestedSources(set, pairs) : new LocalSources(builder, pairs);
+        SourceList sources = isAutomatic || table.isExternal()
+                ? new RequestedSources(set, pairs, new LocalSources(builder, pairs))
+                : new LocalSources(builder, pairs);
         if (sources instanceof RequestedSources requests) {
             set.setRequestListener(requests);
         } else if (builder instanceof IndexLayout) {
             sources = new IndexListSources(sources, service.getIndexes(), builder.getDigest());
         }
-        return new SetMaintainer(
-                builder,
-                set,
-                sources,
-                isAutomatic ? automaticBudget : declaredBudget,
-                environment.engine(),
-                this::locateSplit);
+        return new SetMaintainer(builder, set, sources, isAutomatic ? automaticBudget : declaredBudget, setServices);
     }
 
     /** An attempt to open a replica that is still being restored would report it as lost. */

@@ -47,7 +47,9 @@ public final class DerivedDataService {
     private final Map<Integer, DerivedStatus> usesByObjectId = new ConcurrentHashMap<>();
     private final Map<Integer, Long> missCountsByObjectId = new ConcurrentHashMap<>();
     private final IndexServer indexes;
+    /** That of rollups is the first. */
     private volatile List<BuildLoop> loops = List.of();
+
     private volatile @Nullable AdvisorService advisor;
 
     public record Environment(
@@ -61,7 +63,9 @@ public final class DerivedDataService {
         this.environment = environment;
         indexes =
                 new IndexServer(new IndexCluster(environment.transport, environment.membership, environment.metadata));
-        environment.transport.registerHandler(STATUS_MESSAGE, message -> message.respond(getLocalStatuses()));
+        environment.transport.registerHandler(
+                STATUS_MESSAGE,
+                message -> message.respond(getLocalStatuses(message.parsePayload(DerivedStatusRequest.parser()))));
     }
 
     /**
@@ -153,21 +157,21 @@ public final class DerivedDataService {
 
     /** Returns the sums over the workers that answer within REQUEST_TIMEOUT, with the lowest of their metadata versions. */
     public CompletableFuture<DerivedStatusResponse> collectStatuses() {
+        return collectStatuses(DerivedStatusRequest.getDefaultInstance());
+    }
+
+    public CompletableFuture<DerivedStatusResponse> collectStatuses(DerivedStatusRequest request) {
         return environment.membership.getView().getWorkers().stream()
                 .filter(worker -> worker.state() != WorkerState.DEAD
                         && !worker.name()
                                 .equals(environment.transport.getLocalIdentity().name()))
                 .map(worker -> worker.getConnection(environment.transport, Lane.CONTROL)
-                        .request(
-                                STATUS_MESSAGE,
-                                DerivedStatusRequest.getDefaultInstance(),
-                                DerivedStatusResponse.parser(),
-                                REQUEST_TIMEOUT)
+                        .request(STATUS_MESSAGE, request, DerivedStatusResponse.parser(), REQUEST_TIMEOUT)
                         .exceptionally(_ -> DerivedStatusResponse.newBuilder()
                                 .setMetadataVersion(Long.MAX_VALUE)
                                 .build()))
                 .reduce(
-                        CompletableFuture.completedFuture(getLocalStatuses()),
+                        CompletableFuture.completedFuture(getLocalStatuses(request)),
                         (left, right) -> left.thenCombine(right, DerivedDataService::addResponses));
     }
 
@@ -181,7 +185,11 @@ public final class DerivedDataService {
                 DerivedDataService::addStatuses);
     }
 
-    private DerivedStatusResponse getLocalStatuses() {
+    void requestPasses() {
+        loops.forEach(BuildLoop::requestPass);
+    }
+
+    private DerivedStatusResponse getLocalStatuses(DerivedStatusRequest request) {
 
         Set<Integer> objectIds =
                 environment.metadata.getSnapshot().getObjects().getObjectsById().keySet();
@@ -191,7 +199,10 @@ public final class DerivedDataService {
                 .setMetadataVersion(Long.MAX_VALUE)
                 .putAllStatusesByObjectId(usesByObjectId)
                 .build();
-        return loops.stream().map(BuildLoop::pollStatuses).reduce(uses, DerivedDataService::addResponses);
+        return loops.stream()
+                .skip(request.getOmitsRollups() ? 1 : 0)
+                .map(BuildLoop::pollStatuses)
+                .reduce(uses, DerivedDataService::addResponses);
     }
 
     private static DerivedStatusResponse addResponses(DerivedStatusResponse left, DerivedStatusResponse right) {
@@ -209,6 +220,7 @@ public final class DerivedDataService {
                 .setFileCount(left.getFileCount() + right.getFileCount())
                 .setCoveredFileCount(left.getCoveredFileCount() + right.getCoveredFileCount())
                 .setPendingFileCount(left.getPendingFileCount() + right.getPendingFileCount())
+                .setSkippedFileCount(left.getSkippedFileCount() + right.getSkippedFileCount())
                 .setSourceRowCount(left.getSourceRowCount() + right.getSourceRowCount())
                 .setStoredRowCount(left.getStoredRowCount() + right.getStoredRowCount())
                 .setSizeBytes(left.getSizeBytes() + right.getSizeBytes())

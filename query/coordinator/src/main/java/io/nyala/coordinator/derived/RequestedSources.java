@@ -33,20 +33,29 @@ final class RequestedSources implements SourceList, DerivedSet.RequestListener {
     private final @Nullable PairLister pairs;
     private final AtomicBoolean hasChanged = new AtomicBoolean(true);
     private Map<ByteString, List<ScanSplit>> splitsBySourceKey = Map.of();
+    /** The entries of earlier processes, until the first updateSources. */
+    private List<ByteString> storedKeys;
+    /** Null after the first updateSources, since it holds all local files. */
+    private @Nullable SourceList localSources;
 
     /** @param split null until the second request */
     private record Request(@Nullable ScanSplit split) {}
 
-    /** @param pairs for a rollup of two tables */
-    RequestedSources(DerivedSet set, @Nullable PairLister pairs) {
+    /**
+     * @param pairs for a rollup of two tables
+     * @param localSources decides once which entries of earlier processes still have a file
+     */
+    RequestedSources(DerivedSet set, @Nullable PairLister pairs, SourceList localSources) {
         this.pairs = pairs;
+        this.localSources = localSources;
+        storedKeys = set.listSourceKeys();
         requestsBySourceKey = Caffeine.newBuilder()
                 .expireAfterAccess(IDLE_TIMEOUT)
                 .maximumSize(HeapBudget.REQUESTED_ROLLUP_FILES.getLimitBytes() / BYTES_PER_REQUEST)
                 .evictionListener((_, _, _) -> hasChanged.set(true))
                 .executor(Runnable::run)
                 .build();
-        set.listSourceKeys().forEach(sourceKey -> requestsBySourceKey.put(sourceKey, new Request(null)));
+        storedKeys.forEach(sourceKey -> requestsBySourceKey.put(sourceKey, new Request(null)));
     }
 
     @Override
@@ -63,6 +72,13 @@ final class RequestedSources implements SourceList, DerivedSet.RequestListener {
     /** Forgets the files that table lacks: removed ones, and those of open transactions. */
     @Override
     public boolean updateSources(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds) {
+        if (localSources != null && !storedKeys.isEmpty() && !table.isExternal()) {
+            localSources.updateSources(snapshot, table, localSetIds);
+            Set<ByteString> localKeys = localSources.getRetainedKeys();
+            storedKeys.stream().filter(key -> !localKeys.contains(key)).forEach(requestsBySourceKey::invalidate);
+        }
+        localSources = null;
+        storedKeys = List.of();
         requestsBySourceKey.cleanUp();
         if (!hasChanged.getAndSet(false)) {
             return false;

@@ -7,6 +7,7 @@ import io.nyala.common.MonotonicClock;
 import io.nyala.execution.cache.CacheKeyBuilder;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.object.CatalogObject;
+import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.RollupProposal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 
 /** Decides which automatic rollups the cluster has. It does no I/O. Thread-safe. */
 final class RollupAdvisor {
@@ -29,6 +30,9 @@ final class RollupAdvisor {
 
     private final MonotonicClock clock;
     private final Cache<ByteString, Demand> demandsByDefinition;
+    /** The definitions of rollups that were dropped because they skipped most files. */
+    private final Cache<ByteString, Boolean> rejectedDefinitions;
+
     private final Map<Integer, Activity> activitiesByObjectId = new ConcurrentHashMap<>();
 
     private record Demand(int proposalCount, long cpuNanos) {}
@@ -42,6 +46,13 @@ final class RollupAdvisor {
                 .maximumWeight(MAX_PROPOSAL_BYTES)
                 .weigher((ByteString definition, Demand _) -> definition.size())
                 .expireAfterWrite(PROPOSAL_TIMEOUT)
+                .ticker(clock::getNanos)
+                .executor(Runnable::run)
+                .build();
+        rejectedDefinitions = Caffeine.newBuilder()
+                .maximumWeight(MAX_PROPOSAL_BYTES)
+                .weigher((ByteString definition, Boolean _) -> definition.size())
+                .expireAfterWrite(RequestedSources.IDLE_TIMEOUT)
                 .ticker(clock::getNanos)
                 .executor(Runnable::run)
                 .build();
@@ -75,6 +86,7 @@ final class RollupAdvisor {
         }
         List<CatalogObject> rollups = listRollups(snapshot);
         return isValid(snapshot, proposal.getTableId(), proposal.getDefinition())
+                && rejectedDefinitions.getIfPresent(proposal.getDefinition()) == null
                 && rollups.size() < MAX_ROLLUP_COUNT
                 && rollups.stream()
                                 .filter(rollup -> rollup.parentId() == proposal.getTableId())
@@ -83,19 +95,26 @@ final class RollupAdvisor {
                 && rollups.stream().noneMatch(rollup -> rollup.definition().equals(proposal.getDefinition()));
     }
 
-    /** Returns those that are invalid, or whose last use has not advanced for the idle timeout. */
-    List<CatalogObject> findObsoleteRollups(MetadataSnapshot snapshot, ToLongFunction<CatalogObject> lastUseMicros) {
+    /** Returns those that are invalid, that skip most of their files, or whose last use has not advanced for the idle timeout. */
+    List<CatalogObject> findObsoleteRollups(
+            MetadataSnapshot snapshot, Function<CatalogObject, DerivedStatus> statusFinder) {
         long nowNanos = clock.getNanos();
         activitiesByObjectId
                 .keySet()
                 .retainAll(snapshot.getObjects().getObjectsById().keySet());
         List<CatalogObject> obsoleteRollups = new ArrayList<>();
         for (CatalogObject rollup : listRollups(snapshot)) {
+            DerivedStatus status = statusFinder.apply(rollup);
+            boolean isIneffective = 2 * status.getSkippedFileCount() > status.getFileCount();
+            if (isIneffective) {
+                rejectedDefinitions.put(rollup.definition(), true);
+            }
             Activity activity = activitiesByObjectId.merge(
                     rollup.id(),
-                    new Activity(lastUseMicros.applyAsLong(rollup), nowNanos),
+                    new Activity(status.getLastUseMicros(), nowNanos),
                     (previous, current) -> current.lastUseMicros > previous.lastUseMicros ? current : previous);
-            if (nowNanos - activity.sinceNanos > RequestedSources.IDLE_TIMEOUT.toNanos()
+            if (isIneffective
+                    || nowNanos - activity.sinceNanos > RequestedSources.IDLE_TIMEOUT.toNanos()
                     || !isValid(snapshot, rollup.parentId(), rollup.definition())) {
                 obsoleteRollups.add(rollup);
             }

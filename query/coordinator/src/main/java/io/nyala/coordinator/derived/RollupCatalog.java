@@ -80,7 +80,7 @@ public final class RollupCatalog {
                             object.name(),
                             RollupQuery.decodeQuery(object.definition()).deriveDefinition(snapshot, table)),
                     "");
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             return new Derivation(null, NyalaException.from(e).getMessage());
         }
     }

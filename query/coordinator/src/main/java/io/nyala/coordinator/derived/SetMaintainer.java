@@ -1,8 +1,8 @@
 package io.nyala.coordinator.derived;
 
 import com.google.protobuf.ByteString;
-import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
+import io.nyala.coordinator.derived.EntryBuild.Outcome;
 import io.nyala.coordinator.index.IndexServer;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.LocalFileQuery;
@@ -20,22 +20,18 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps the entries of one DerivedSet equal to a SourceList. Confined to the thread of the DerivedDataBuilder. */
 final class SetMaintainer {
-    /** A large build yields to other definitions and to newer files after this time. */
-    private static final Duration TIME_SLICE = Duration.ofSeconds(1);
-
     /** A change takes a pass over all local files, of about 0.5 µs each. This keeps those passes at a few percent of a thread. */
     private static final long LISTING_INTERVAL_NANOS_PER_FILE = 20_000;
 
@@ -44,13 +40,13 @@ final class SetMaintainer {
 
     private final EntryBuilder builder;
     private final DerivedSet set;
-    private final ExecutionEngine engine;
-    private final Function<ScanSplit, Optional<ScanSplit>> splitLocator;
+    private final Services services;
     private final SourceList sources;
     private final BuildBudget budget;
     /** The newest files come first, since they are read most. */
     private final Deque<Map.Entry<ByteString, List<ScanSplit>>> pendingSources = new ArrayDeque<>();
 
+    private final Map<ByteString, EntryBuild> buildsBySourceKey = new HashMap<>();
     private final Set<ByteString> failedKeys = new HashSet<>();
     private long retryDelayNanos = MIN_RETRY_DELAY.toNanos();
     private long lastRetryNanos = System.nanoTime();
@@ -62,24 +58,23 @@ final class SetMaintainer {
     private String error = "";
     private DerivedStatus status = DerivedStatus.getDefaultInstance();
 
-    /** @param content null after an error that may not recur */
-    private record Outcome(
-            ByteString sourceKey,
-            EntryBuilder.@Nullable Content content,
-            @Nullable String error) {}
-
-    /** @param splitLocator adds the holders of a remote file, and returns nothing if the file cannot be read yet */
-    SetMaintainer(
-            EntryBuilder builder,
-            DerivedSet set,
-            SourceList sources,
-            BuildBudget budget,
+    /**
+     * What the sets of one DerivedDataBuilder share.
+     *
+     * @param splitLocator adds the holders of a remote file, and returns nothing if the file cannot be read yet
+     * @param longBuildPermits those of EntryBuild
+     * @param passStarter starts a call of updateEntries soon
+     */
+    record Services(
             ExecutionEngine engine,
-            Function<ScanSplit, Optional<ScanSplit>> splitLocator) {
+            Function<ScanSplit, Optional<ScanSplit>> splitLocator,
+            Semaphore longBuildPermits,
+            Runnable passStarter) {}
+
+    SetMaintainer(EntryBuilder builder, DerivedSet set, SourceList sources, BuildBudget budget, Services services) {
         this.builder = builder;
         this.set = set;
-        this.engine = engine;
-        this.splitLocator = splitLocator;
+        this.services = services;
         this.sources = sources;
         this.budget = budget;
     }
@@ -92,15 +87,26 @@ final class SetMaintainer {
                         .build();
     }
 
+    /** Whether another build can start at once. */
     boolean hasBacklog() {
-        return !pendingSources.isEmpty() && budget.allowsBuild();
+        return !pendingSources.isEmpty()
+                && buildsBySourceKey.size() < Math.ceilDiv(services.engine.getThreadCount(), 2)
+                && budget.allowsBuild();
+    }
+
+    boolean hasRunningBuild() {
+        return !buildsBySourceKey.isEmpty();
+    }
+
+    void cancelBuilds() {
+        buildsBySourceKey.values().forEach(EntryBuild::cancelBuild);
     }
 
     boolean usesBudget(BuildBudget other) {
         return budget == other;
     }
 
-    /** Works for about TIME_SLICE at most. */
+    /** Starts builds for one EntryBuild.TIME_SLICE at most, and then yields to other definitions and to newer files. */
     void updateEntries(MetadataSnapshot snapshot, TableMetadata table, BitSet localSetIds) {
         boolean hasChanged = set.getLossCount() != lossCount;
         if (System.nanoTime() - listingNanos >= LISTING_INTERVAL_NANOS_PER_FILE * status.getFileCount()) {
@@ -117,7 +123,7 @@ final class SetMaintainer {
         }
         if (hasChanged) {
             listPendingSources();
-        } else if (!hasBacklog()) {
+        } else if (!hasBacklog() && !hasRunningBuild()) {
             return;
         }
         try {
@@ -134,6 +140,11 @@ final class SetMaintainer {
 
     private void listPendingSources() {
         lossCount = set.getLossCount();
+        for (ByteString sourceKey : List.copyOf(buildsBySourceKey.keySet())) {
+            if (!sources.getSplitsBySourceKey().containsKey(sourceKey)) {
+                Objects.requireNonNull(buildsBySourceKey.remove(sourceKey)).cancelBuild();
+            }
+        }
         pendingSources.clear();
         sources.getSplitsBySourceKey().entrySet().stream()
                 .filter(source -> set.findEntry(source.getKey()) == null && !failedKeys.contains(source.getKey()))
@@ -147,6 +158,7 @@ final class SetMaintainer {
                     .findAny()
                     .ifPresent(pendingSources::add);
         }
+        pendingSources.removeIf(source -> buildsBySourceKey.containsKey(source.getKey()));
         hasPostponedSources =
                 pendingSources.removeIf(source -> changingSources.recordSource(source.getKey(), source.getValue()));
         error = hasPostponedSources ? "the rows of a file change continually" : error;
@@ -158,61 +170,68 @@ final class SetMaintainer {
     }
 
     private void buildPendingEntries() throws IOException {
-        int concurrency = Math.ceilDiv(engine.getThreadCount(), 2);
-        for (long startNanos = System.nanoTime();
-                hasBacklog() && System.nanoTime() - startNanos < TIME_SLICE.toNanos(); ) {
-            long buildStartNanos = System.nanoTime();
-            List<Outcome> outcomes = Stream.generate(pendingSources::remove)
-                    .limit(Math.min(concurrency, pendingSources.size()))
-                    .gather(Gatherers.mapConcurrent(
-                            concurrency, source -> buildEntry(source.getKey(), source.getValue())))
-                    .toList();
-            long buildNanos = System.nanoTime() - buildStartNanos;
-            for (Outcome outcome : outcomes) {
-                budget.recordBuild(
-                        buildNanos,
-                        outcome.content == null || outcome.content.bytes() == null
-                                ? 0
-                                : outcome.content.bytes().size());
-                error = Objects.requireNonNullElse(outcome.error, error);
-                if (outcome.content == null) {
-                    failedKeys.add(outcome.sourceKey);
-                } else {
-                    hasSkippedSource |= outcome.content.bytes() == null;
-                    set.addEntry(outcome.sourceKey, outcome.content.rowCount(), outcome.content.bytes());
-                }
+        long startNanos = System.nanoTime();
+        do {
+            while (hasBacklog()) {
+                startBuild(pendingSources.remove());
             }
-        }
+            collectOutcomes();
+        } while (hasBacklog() && System.nanoTime() - startNanos < EntryBuild.TIME_SLICE.toNanos());
         set.flushEntries();
     }
 
-    private Outcome buildEntry(ByteString sourceKey, List<ScanSplit> source) {
-        List<ScanSplit> splits =
-                source.stream().map(splitLocator).flatMap(Optional::stream).toList();
+    private void startBuild(Map.Entry<ByteString, List<ScanSplit>> source) {
+        boolean isBackground =
+                !(builder instanceof IndexLayout) || pendingSources.size() > IndexServer.MAX_FOREGROUND_LIST_COUNT;
+        EntryBuild build = new EntryBuild(
+                services.longBuildPermits,
+                check -> buildEntry(
+                        source.getKey(), source.getValue(), new LocalFileQuery(services.engine, isBackground, check)));
+        buildsBySourceKey.put(source.getKey(), build);
+        build.startThread(services.passStarter);
+    }
+
+    private void collectOutcomes() throws IOException {
+        for (ByteString sourceKey : List.copyOf(buildsBySourceKey.keySet())) {
+            EntryBuild build = Objects.requireNonNull(buildsBySourceKey.get(sourceKey));
+            Outcome outcome = build.pollOutcome();
+            EntryBuilder.Content content = outcome == null ? null : outcome.content();
+            budget.recordBuild(
+                    build.takeElapsedNanos(),
+                    content == null || content.bytes() == null
+                            ? 0
+                            : content.bytes().size());
+            if (outcome == null) {
+                continue;
+            }
+            buildsBySourceKey.remove(sourceKey);
+            error = Objects.requireNonNullElse(outcome.error(), error);
+            if (content == null) {
+                failedKeys.add(sourceKey);
+            } else {
+                hasSkippedSource |= content.bytes() == null;
+                set.addEntry(sourceKey, content.rowCount(), content.bytes());
+            }
+        }
+    }
+
+    /** Runs on the thread of an EntryBuild. */
+    private Outcome buildEntry(ByteString sourceKey, List<ScanSplit> source, LocalFileQuery query) {
+        List<ScanSplit> splits = source.stream()
+                .map(services.splitLocator)
+                .flatMap(Optional::stream)
+                .toList();
         if (splits.size() < source.size()) {
-            return new Outcome(sourceKey, null, "a replica has not been confirmed yet");
+            return new Outcome(null, "a replica has not been confirmed yet");
         }
-        try {
-            boolean isBackground =
-                    !(builder instanceof IndexLayout) || pendingSources.size() > IndexServer.MAX_FOREGROUND_LIST_COUNT;
-            EntryBuilder.Content content =
-                    builder.buildEntry(sourceKey, splits, new LocalFileQuery(engine, isBackground));
-            return new Outcome(
-                    sourceKey, content, content.bytes() == null ? "a file has too many distinct keys" : null);
-        } catch (NyalaException e) {
-            return new Outcome(
-                    sourceKey,
-                    e.getSqlState().isDataException() || e.hasKind(ErrorKind.SIZE_LIMIT)
-                            ? EntryBuilder.Content.SKIPPED
-                            : null,
-                    e.getMessage());
-        }
+        EntryBuilder.Content content = builder.buildEntry(sourceKey, splits, query);
+        return new Outcome(content, content.bytes() == null ? "a file has too many distinct keys" : null);
     }
 
     private DerivedStatus computeStatus() {
         DerivedStatus.Builder totals = DerivedStatus.newBuilder()
                 .setFileCount(sources.getSplitsBySourceKey().size())
-                .setPendingFileCount(pendingSources.size())
+                .setPendingFileCount(pendingSources.size() + buildsBySourceKey.size())
                 .setSizeBytes(set.getSizeBytes());
         sources.getSplitsBySourceKey().forEach((sourceKey, splits) -> {
             DerivedEntry entry = set.findEntry(sourceKey);
@@ -221,6 +240,8 @@ final class SetMaintainer {
                         .setSourceRowCount(totals.getSourceRowCount()
                                 + splits.getFirst().file().getLiveRowCount())
                         .setStoredRowCount(totals.getStoredRowCount() + entry.rowCount());
+            } else if (entry != null) {
+                totals.setSkippedFileCount(totals.getSkippedFileCount() + 1);
             }
         });
         return totals.setError(totals.getCoveredFileCount() < totals.getFileCount() ? error : "")

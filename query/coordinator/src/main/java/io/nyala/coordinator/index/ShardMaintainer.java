@@ -63,6 +63,8 @@ final class ShardMaintainer {
     private final SupplierHealth suppliers = new SupplierHealth();
     private long progressNanos = System.nanoTime();
     private boolean hasFetchBacklog;
+    /** The first cleanup of a process leaves no removed source, so a restart erases the hashes of deleted rows. */
+    private boolean isFirstCleanup = true;
 
     ShardMaintainer(IndexServer server, IndexLayout layout, IndexShardId shard, DerivedSet set) {
         this.server = server;
@@ -70,8 +72,6 @@ final class ShardMaintainer {
         this.shard = shard;
         this.set = set;
         runs = Run.loadRuns(set, IndexCluster.getHashBits(shard));
-        replacedSourceCount =
-                runs.stream().mapToLong(run -> run.sources().getCount()).sum();
     }
 
     /** Whether the last round has left work that the next one can do at once. */
@@ -82,7 +82,7 @@ final class ShardMaintainer {
     /** Adds at most one run, and writes one segment of each merge. */
     DerivedStatus updateShard(MetadataSnapshot snapshot, TableMetadata table) throws IOException {
         hasFetchBacklog = false;
-        boolean hasChanged = dropLostRuns();
+        boolean hasChanged = dropLostRuns() || isFirstCleanup;
         hasChanged |= updateManifests(table);
         hasChanged |= fetchRun(snapshot, table);
         if (hasChanged || !manifestsByMerge.isEmpty()) {
@@ -181,17 +181,18 @@ final class ShardMaintainer {
 
     /** Drops the runs without a source of the table, rewrites those that have lost most, and merges runs of similar size. */
     private void startMerges() {
-        if ((double) replacedSourceCount > CLEANUP_SHARE * (double) countSources()) {
+        if (isFirstCleanup || (double) replacedSourceCount > CLEANUP_SHARE * (double) countSources()) {
             replacedSourceCount = 0;
             for (Run run : listFreeRuns()) {
                 int liveCount =
                         run.sources().findCommonOrdinals(listLiveSources()).cardinality();
                 if (liveCount == 0) {
                     removeRuns(List.of(run), coverageByManifest.keySet());
-                } else if (2 * liveCount < run.sources().getCount()) {
+                } else if ((isFirstCleanup ? 1 : 2) * liveCount < run.sources().getCount()) {
                     startMerge(List.of(run));
                 }
             }
+            isFirstCleanup = false;
         }
         List<Run> inputs = RunMerge.chooseInputs(listFreeRuns());
         if (inputs.size() >= (hasFetchBacklog ? MIN_BACKLOG_INPUT_COUNT : 1)) {

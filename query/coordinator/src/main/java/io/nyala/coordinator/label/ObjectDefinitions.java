@@ -1,5 +1,6 @@
 package io.nyala.coordinator.label;
 
+import io.nyala.coordinator.derived.AutomaticRollups;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
@@ -26,6 +27,7 @@ final class ObjectDefinitions {
                         findViewQuery(snapshot, objectId),
                         findObjectDefinition(snapshot, objectId),
                         Optional.of(snapshot.getObjects().listChildren(objectId).stream()
+                                        .filter(child -> !AutomaticRollups.isAutomatic(child))
                                         .flatMap(child -> findObjectDefinition(snapshot, child.id()).stream())
                                         .toList())
                                 .filter(children -> !children.isEmpty()),

@@ -6,6 +6,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.runtime.proto.DerivedStatus;
+import io.nyala.runtime.proto.DerivedStatusRequest;
 import io.nyala.runtime.proto.DerivedStatusResponse;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,12 +38,15 @@ final class DerivedDataWait {
     /** The commit of metadataVersion has succeeded, so a cancellation or a timeout only ends the wait. */
     static void waitUntilBuilt(Session session, List<CatalogObject> objects, long metadataVersion) {
         long startNanos = System.nanoTime();
+        DerivedStatusRequest request = DerivedStatusRequest.newBuilder()
+                .setOmitsRollups(objects.stream().noneMatch(object -> object.kind() == ObjectKind.ROLLUP))
+                .build();
         try {
             for (long delayMillis = MIN_POLL_MILLIS;
                     !objects.isEmpty();
                     delayMillis = Math.min(2 * delayMillis, MAX_POLL_MILLIS)) {
                 DerivedStatusResponse response = session.getCancellation()
-                        .awaitResult(session.getServices().derivedData().collectStatuses());
+                        .awaitResult(session.getServices().derivedData().collectStatuses(request));
                 if ((response.getMetadataVersion() >= metadataVersion
                                 || System.nanoTime() - startNanos > METADATA_TIMEOUT.toNanos())
                         && objects.stream()

@@ -22,7 +22,6 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
-import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
@@ -117,7 +116,7 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     @Override
     public PlanningContext createPlanningContext(SnapshotScope planScope) {
-        return createAdaptiveContext(planScope).withoutRule(OptionalRule.USE_JOIN_ROLLUPS);
+        return createAdaptiveContext(planScope).withoutRollups();
     }
 
     /** Returns the context for a plan that an AdaptivePlanner can replace. */
@@ -214,16 +213,29 @@ public final class PlanRunner implements SourceQuery.Runner {
     private QueryResult runWithRollups(Plan plan, RunOptions options) {
         DerivedDataService service = session.getServices().derivedData();
         PlannedQuery query = plan.query();
-        QueryResult result;
-        try {
-            result = runAdaptively(query, plan, options);
-        } catch (MissingEntryException _) {
-            service.recordMisses(plan.scope().getSnapshot(), query.plan());
-            query = Objects.requireNonNull(plan.planner()).reviseWithoutJoinRollups();
-            result = runAdaptively(query, plan, options);
+        while (true) {
+            try {
+                QueryResult result = runAdaptively(query, plan, options);
+                service.recordUses(plan.scope().getSnapshot(), query.plan());
+                return result;
+            } catch (MissingEntryException _) {
+                service.recordMisses(plan.scope().getSnapshot(), query.plan());
+                query = Objects.requireNonNull(plan.planner()).reviseWithoutJoinRollups();
+            } catch (NyalaException e) {
+                // A rollup also aggregates rows that the query excludes, so only a plan without one decides on an
+                // error.
+                if (!e.isCausedByRows() || !readsRollup(query)) {
+                    throw e;
+                }
+                query = Objects.requireNonNull(plan.planner()).reviseWithoutRollups();
+            }
         }
-        service.recordUses(plan.scope().getSnapshot(), query.plan());
-        return result;
+    }
+
+    private static boolean readsRollup(PlannedQuery query) {
+        return query.plan().fragments().stream()
+                .anyMatch(fragment -> PlanTraversal.containsNode(
+                        fragment.root(), node -> node instanceof PlanNode.TableScan scan && scan.rollup() != null));
     }
 
     private QueryResult runAdaptively(PlannedQuery firstQuery, Plan plan, RunOptions options) {

@@ -16,6 +16,7 @@ import io.nyala.optimizer.Rollup;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.rollup.RollupDefinition;
+import io.nyala.runtime.proto.DerivedStatus;
 import io.nyala.runtime.proto.RollupProposal;
 import io.nyala.vector.type.DataType;
 import java.time.Duration;
@@ -54,12 +55,30 @@ class RollupAdvisorTest {
         countProposalsUntilCreation(1, RollupAdvisor.MIN_CPU_TIME);
         countProposalsUntilCreation(2, RollupAdvisor.MIN_CPU_TIME);
         List<CatalogObject> rollups = RollupAdvisor.listRollups(snapshot);
-        assertThat(advisor.findObsoleteRollups(snapshot, _ -> 7)).isEmpty();
+        assertThat(advisor.findObsoleteRollups(snapshot, _ -> createStatus(7))).isEmpty();
         nowNanos += RequestedSources.IDLE_TIMEOUT.toNanos() + 1;
-        assertThat(advisor.findObsoleteRollups(snapshot, rollup -> rollup.equals(rollups.getFirst()) ? 8 : 7))
+        assertThat(advisor.findObsoleteRollups(
+                        snapshot, rollup -> createStatus(rollup.equals(rollups.getFirst()) ? 8 : 7)))
                 .containsExactly(rollups.getLast());
         snapshot = snapshot.withUncommitted(List.of(new Change.DropColumn(TABLE_ID, 1, false)));
-        assertThat(advisor.findObsoleteRollups(snapshot, _ -> 9)).isEqualTo(rollups);
+        assertThat(advisor.findObsoleteRollups(snapshot, _ -> createStatus(9))).isEqualTo(rollups);
+    }
+
+    @Test
+    void dropsARollupThatSkipsMostFilesAndDoesNotCreateItAgain() {
+        countProposalsUntilCreation(1, RollupAdvisor.MIN_CPU_TIME);
+        DerivedStatus.Builder status = DerivedStatus.newBuilder().setFileCount(10);
+        assertThat(advisor.findObsoleteRollups(
+                        snapshot, _ -> status.setSkippedFileCount(5).build()))
+                .isEmpty();
+        List<CatalogObject> rollups = advisor.findObsoleteRollups(
+                snapshot, _ -> status.setSkippedFileCount(6).build());
+        assertThat(rollups).hasSize(1);
+        snapshot = snapshot.withUncommitted(
+                List.of(new Change.DropObject(rollups.getFirst().id())));
+        assertThat(countProposalsUntilCreation(1, RollupAdvisor.MIN_CPU_TIME)).isEqualTo(-1);
+        nowNanos += RequestedSources.IDLE_TIMEOUT.toNanos() + 1;
+        assertThat(countProposalsUntilCreation(1, RollupAdvisor.MIN_CPU_TIME)).isPositive();
     }
 
     @Test
@@ -78,6 +97,10 @@ class RollupAdvisorTest {
         assertThat(budget.allowsBuild()).isFalse();
         budget.setUsedBytes(999);
         assertThat(budget.allowsBuild()).isTrue();
+    }
+
+    private static DerivedStatus createStatus(long lastUseMicros) {
+        return DerivedStatus.newBuilder().setLastUseMicros(lastUseMicros).build();
     }
 
     /** Returns -1 if 100 proposals create nothing. */

@@ -28,16 +28,10 @@ import java.util.Objects;
 
 /** Computes the groups of one file or pair of files, sorted by their keys. */
 public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
-    /** A scan holds a whole entry in memory. */
-    private static final int MAX_ENTRY_BYTES = 32 << 20;
     /** With more groups than this and than half of its rows, a file is scanned about as fast as its entry would be. */
     private static final int MIN_GROUP_LIMIT = 10_000;
 
     private static final int MIN_RUN_LENGTH = 256;
-    /** Larger entries of an automatic rollup save too little for their space. */
-    private static final int MIN_AUTOMATIC_SIZE_RATIO = 10;
-
-    private static final int MIN_AUTOMATIC_LIMIT_BYTES = 4096;
 
     @Override
     public ByteString getDigest() {
@@ -62,9 +56,8 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
                 definition.keys().stream().map(Expression::type).toList(),
                 isOptional ? Math.max(MIN_GROUP_LIMIT, file.getPhysicalRowCount() / 2) : Long.MAX_VALUE,
                 isOptional && definition.isAutomatic()
-                        ? Math.clamp(
-                                file.sizeBytes() / MIN_AUTOMATIC_SIZE_RATIO, MIN_AUTOMATIC_LIMIT_BYTES, MAX_ENTRY_BYTES)
-                        : MAX_ENTRY_BYTES);
+                        ? RollupDefinition.getAutomaticLimitBytes(file.sizeBytes())
+                        : RollupDefinition.MAX_ENTRY_BYTES);
         query.runPlan(createPlan(createRows(splits)), splits, definition.zone(), encoder::addGroups);
         return encoder.isWithinLimits()
                 ? new EntryBuilder.Content(encoder.groupCount, encoder.content)
@@ -135,6 +128,12 @@ public record RollupBuilder(RollupLayout layout) implements EntryBuilder {
             for (int index = keyTypes.size(); index < batch.columns().length; index++) {
                 columns.addAll(
                         Arrays.asList(((StructVector) batch.getColumn(index).toFlat()).fields()));
+            }
+            // Without keys, an empty input has a result row too. The first state is that of Measure.ROW_COUNT.
+            if (keyTypes.isEmpty()
+                    && batch.rowCount() > 0
+                    && Long.valueOf(0).equals(columns.getFirst().getValue(DataType.BIGINT, 0))) {
+                return true;
             }
             Batch groups = new Batch(columns.toArray(Vector[]::new), batch.rowCount());
             for (int firstRow = 0; firstRow < groups.rowCount(); ) {

@@ -75,15 +75,24 @@ public final class AdaptivePlanner {
 
     /** Returns the plan that replaces the latest one, which has read a rollup of two tables that lacks an entry. */
     public PlannedQuery reviseWithoutJoinRollups() {
-        context = context.withoutRule(OptionalRule.USE_JOIN_ROLLUPS);
-        corrections = new Corrections();
-        stoppedAttemptCount = 0;
-        return addRevision(planAgain().getQuery());
+        return reviseInContext(context.withoutRule(OptionalRule.USE_JOIN_ROLLUPS));
+    }
+
+    /** Returns the plan that replaces the latest one, whose error may be that of a row which only its rollups evaluate. */
+    public PlannedQuery reviseWithoutRollups() {
+        return reviseInContext(context.withoutRollups());
     }
 
     /** Returns the plans that have replaced the first one, in order. */
     public List<PlannedQuery> getRevisions() {
         return revisions;
+    }
+
+    private PlannedQuery reviseInContext(PlanningContext newContext) {
+        context = newContext;
+        corrections = new Corrections();
+        stoppedAttemptCount = 0;
+        return addRevision(planAgain().getQuery());
     }
 
     private PlannedQuery addRevision(PlannedQuery query) {

@@ -19,6 +19,7 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SystemColumns;
 import io.nyala.plan.rollup.RollupDefinition;
 import io.nyala.plan.rollup.TimeBucket;
+import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
@@ -32,6 +33,10 @@ record ReductionEstimator(FactPath path, PlanningState state) {
     private static final int FIXED_STATE_BYTES = 2;
 
     private static final int VARIABLE_STATE_BYTES = 24;
+    /** The headers of a bitmap with one value. */
+    private static final int STORED_CONTAINER_BYTES = 20;
+    /** A sketch stops growing at about this size. */
+    private static final int MAX_SKETCH_BYTES = 16 << 10;
 
     /** Throws if a file of path has too many partners. */
     double estimateReduction(RollupDefinition definition) throws MismatchException {
@@ -51,6 +56,38 @@ record ReductionEstimator(FactPath path, PlanningState state) {
                                 ? VARIABLE_STATE_BYTES
                                 : FIXED_STATE_BYTES)
                         .sum();
+    }
+
+    /** Estimates the bytes of the bitmaps and sketches of one stored group of groupRowCount rows. */
+    double estimateSetBytes(RollupDefinition definition, double groupRowCount) {
+        return definition.measures().stream()
+                .filter(measure -> measure.getStateTypes().equals(List.of(DataType.BYTEA)))
+                .mapToDouble(measure -> {
+                    ValueSet values = ValueSet.estimateSet(
+                            path, state, measure.arguments().getFirst(), groupRowCount);
+                    return VARIABLE_STATE_BYTES
+                            + switch (measure.name()) {
+                                case Measures.DISTINCT_COUNT -> values.estimateBitmapBytes(STORED_CONTAINER_BYTES);
+                                case "approx_percentile" -> Math.min(MAX_SKETCH_BYTES, Double.BYTES * groupRowCount);
+                                default -> Math.min(MAX_SKETCH_BYTES, Integer.BYTES * values.valueCount());
+                            };
+                })
+                .sum();
+    }
+
+    /** Estimates the rows of the second table that a row of the first one joins, before any condition. */
+    double estimateJoinFanout(JoinedScan joined) {
+        TableStatistics table =
+                state.pruner().pruneScan(joined.scan()).getTable().getStatistics();
+        double keyCount = 1;
+        for (ScanColumn column : joined.scan().columns()) {
+            ColumnStatistics statistics = table.columnsById().get(column.tableColumnId());
+            if (statistics != null
+                    && joined.keys().stream().anyMatch(key -> key.right().equals(column.column()))) {
+                keyCount *= (double) Math.max(1, statistics.distinctCount());
+            }
+        }
+        return (double) table.rowCount() / keyCount;
     }
 
     private double estimateGroupCount(RollupDefinition definition, double rowCount) {

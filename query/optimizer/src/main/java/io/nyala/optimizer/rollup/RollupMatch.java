@@ -9,11 +9,10 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.registry.StateAggregates;
 import io.nyala.metadata.ScanTableIds;
-import io.nyala.metadata.statistics.ColumnStatistics;
-import io.nyala.metadata.statistics.TableStatistics;
+import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
-import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.AggregateCalls;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Plans;
@@ -52,14 +51,14 @@ final class RollupMatch {
     /** Holds the row count of any group. */
     private static final DataType WEIGHT_TYPE = DataType.ofNumeric(DataType.MAX_LONG_PRECISION, 0);
 
-    /** The part of a query's memory on one node that the state of one group may take. */
+    /** The part of a query's memory on one node that the bitmaps of one call may take. */
     private static final double MAX_BITMAP_SHARE = 1.0 / 16;
 
     private final Rollup rollup;
     private final RollupDefinition definition;
     private final FactPath path;
     private final PlanningContext context;
-    private final PartitionPruner pruner;
+    private final PlanningState state;
     private final KeyTranslator translator;
 
     /** The conditions on the second table, in terms of the keys. */
@@ -73,17 +72,23 @@ final class RollupMatch {
     /** What the new scan evaluates for each row of a file that the rollup does not cover. */
     private final Set<Expression> evaluatedExpressions = new HashSet<>();
 
-    RollupMatch(Rollup rollup, FactPath path, PlanningContext context, PartitionPruner pruner) {
+    private final Set<Measure> evaluatedMeasures = new HashSet<>();
+
+    RollupMatch(Rollup rollup, FactPath path, PlanningContext context, PlanningState state) {
         this.rollup = rollup;
         this.definition = rollup.definition();
         this.path = path;
         this.context = context;
-        this.pruner = pruner;
+        this.state = state;
         translator = new KeyTranslator(definition, this::useKey, context.evaluationContext());
     }
 
     /** @param reductionLog2 that of the RollupReference */
     PlanNode rewriteAggregate(Grouping grouping, int reductionLog2) throws MismatchException {
+        if (definition.keys().isEmpty() && !context.snapshot().hasFeature(Feature.EMPTY_ROLLUP_ENTRIES)) {
+            // A worker of release 0.5 stores a group for a file without matching rows.
+            throw new MismatchException(() -> "it has no keys, and the upgrade of the cluster is not complete");
+        }
         checkScanFilter();
         for (Column key : grouping.listInputKeys()) {
             inputs.put(key, translateExpression(key));
@@ -91,7 +96,7 @@ final class RollupMatch {
         Map<Column, Expression> results =
                 Plans.createPassThrough(grouping.sets().keys());
         for (AggregateCall call : grouping.sets().calls()) {
-            results.put(call.outputs().getFirst(), rewriteCall(call));
+            results.put(call.outputs().getFirst(), rewriteCall(call, grouping));
         }
         // The first pass only collects the keys that the operators use.
         rewriteOperators(createScan(0));
@@ -120,7 +125,8 @@ final class RollupMatch {
         }
         if (path.joined != null) {
             TableScan scan = path.joined.scan();
-            for (Expression conjunct : pruner.pruneScan(scan).getPartitions().getRowConjuncts(scan)) {
+            for (Expression conjunct :
+                    state.pruner().pruneScan(scan).getPartitions().getRowConjuncts(scan)) {
                 if (!required.contains(path.inlineExpression(conjunct))) {
                     joinedConjuncts.add(translateExpression(conjunct));
                 }
@@ -129,12 +135,12 @@ final class RollupMatch {
     }
 
     /** Returns the value of call, and adds the calls that compute it. */
-    private Expression rewriteCall(AggregateCall call) throws MismatchException {
+    private Expression rewriteCall(AggregateCall call, Grouping grouping) throws MismatchException {
         Column output = call.outputs().getFirst();
         Measure measure = path.createMeasure(call);
         Measure stored = Measures.findStoredForm(call, measure);
         if (stored != null
-                && (!call.isDistinct() || fitsInMemory(measure.arguments().getFirst()))) {
+                && (!call.isDistinct() || fitsInMemory(measure.arguments().getFirst(), estimateGroupCount(grouping)))) {
             String name = call.isDistinct() ? stored.name() : call.name();
             Measure unfiltered = new Measure(stored.name(), stored.arguments(), Literal.TRUE);
             if (isStored(stored)) {
@@ -169,24 +175,25 @@ final class RollupMatch {
         throw mismatch;
     }
 
-    /** Whether one node can hold a bitmap of all values of an integer. Unlike the rows of a DISTINCT, it cannot be divided. */
-    private boolean fitsInMemory(Expression value) {
-        TableScan scan =
-                RollupDefinitions.usesJoinedTable(value) ? path.listScans().getLast() : path.scan;
-        TableStatistics table =
-                ScanTableIds.getTable(context.snapshot(), scan.tableId()).getStatistics();
-        ColumnStatistics column = findScanColumn(scan, value)
-                .map(source -> table.columnsById().get(source.tableColumnId()))
-                .orElse(null);
-        double valueCount = (double) (column == null ? table.rowCount() : column.distinctCount());
-        double range =
-                column != null && column.minimum() instanceof Long minimum && column.maximum() instanceof Long maximum
-                        ? (double) maximum - minimum
-                        : Math.scalb(1.0, value.type().equals(DataType.BIGINT) ? Long.SIZE : Integer.SIZE);
-        double containerCount = Math.min(valueCount, Math.scalb(range, -Short.SIZE));
-        return Math.min(Short.BYTES * valueCount, range / Byte.SIZE)
-                        + IntegerSetAccumulator.ISOLATED_VALUE_BYTES * containerCount
+    /** Whether one node can hold the bitmaps of an integer for all groups. Unlike the rows of a DISTINCT, they cannot be divided. */
+    private boolean fitsInMemory(Expression value, double groupCount) {
+        double rowCount = (double) state.pruner().pruneScan(path.scan).getRowCount();
+        return groupCount
+                        * ValueSet.estimateSet(path, state, value, rowCount / groupCount)
+                                .estimateBitmapBytes(IntegerSetAccumulator.ISOLATED_VALUE_BYTES)
                 <= MAX_BITMAP_SHARE * (double) context.nodeMemoryBytes();
+    }
+
+    private double estimateGroupCount(Grouping grouping) {
+        return Math.max(
+                1,
+                state.estimator()
+                        .estimateNode(new PlanNode.Aggregate(
+                                grouping.sets().input(),
+                                grouping.listInputKeys(),
+                                List.of(),
+                                PlanNode.AggregateStep.SINGLE))
+                        .rowCount());
     }
 
     private Optional<ScanColumn> findScanColumn(TableScan scan, Expression sourceValue) {
@@ -246,6 +253,7 @@ final class RollupMatch {
     }
 
     private List<Column> useStates(Measure measure) {
+        evaluatedMeasures.add(measure);
         evaluatedExpressions.addAll(measure.listExpressions());
         int offset = definition.listStateOffsets().get(definition.measures().indexOf(measure));
         List<Column> states = new ArrayList<>();
@@ -338,7 +346,10 @@ final class RollupMatch {
         return PlanTraversal.rewriteInputs(translated, other -> other == oldInput ? input : other);
     }
 
-    /** The new scan must raise no error for a row for which the query would not have evaluated the expression. */
+    /**
+     * The new scan also evaluates rows that the query excludes. If one of them fails, the statement is planned again without
+     * rollups. That must be rare, and impossible for a hidden row, which the time of the second attempt would reveal.
+     */
     private void checkErrors(Grouping grouping) throws MismatchException {
         boolean dropsRows = false;
         boolean scansHiddenRows = false;
@@ -358,6 +369,11 @@ final class RollupMatch {
                     && (scansHiddenRows ? FunctionRegistry.canFail(expression) : needsGuard(expression))) {
                 throw new MismatchException(
                         () -> path.formatExpression(expression) + " can fail for a row that the query excludes");
+            }
+        }
+        for (Measure measure : evaluatedMeasures) {
+            if (scansHiddenRows && Measures.canFail(measure)) {
+                throw new MismatchException(() -> measure.name() + " can fail for a row that the query excludes");
             }
         }
     }

@@ -78,9 +78,10 @@ final class RollupProposal {
      */
     static boolean isLeakproof(RollupDefinition definition) {
         return Stream.concat(
-                        definition.keys().stream(),
-                        definition.measures().stream().flatMap(measure -> measure.listExpressions().stream()))
-                .allMatch(RollupProposal::isLeakproof);
+                                definition.keys().stream(),
+                                definition.measures().stream().flatMap(measure -> measure.listExpressions().stream()))
+                        .allMatch(RollupProposal::isLeakproof)
+                && definition.measures().stream().noneMatch(Measures::canFail);
     }
 
     private static boolean isLeakproof(Expression expression) {

@@ -38,6 +38,9 @@ public final class UseRollups implements OptimizerRule {
     /** The estimated size of a proposed rollup with less than MIN_PROPOSED_REDUCTION, over that of the joined files. */
     private static final double MAX_JOIN_SIZE_SHARE = 0.25;
 
+    /** A build joins all rows, also those that the conditions of the query exclude before its join. */
+    private static final double MAX_JOIN_FANOUT = 16;
+
     private final PlanningState state;
     private final DerivedData derivedData;
 
@@ -88,7 +91,7 @@ public final class UseRollups implements OptimizerRule {
             try {
                 return PlanTraversal.replaceInput(
                         results,
-                        new RollupMatch(candidate.rollup, candidate.path, state.context(), state.pruner())
+                        new RollupMatch(candidate.rollup, candidate.path, state.context(), state)
                                 .rewriteAggregate(grouping, candidate.reductionLog2));
             } catch (MismatchException e) {
                 reasonsByRollup.put(candidate.rollup, e.reason);
@@ -129,7 +132,7 @@ public final class UseRollups implements OptimizerRule {
             // The column ids of the plan, and so its cache key, must not depend on the sampling.
             PlanningContext context =
                     state.context().withAllocator(state.getAllocator().createCopy());
-            new RollupMatch(rollup, path, context, state.pruner()).rewriteAggregate(grouping, 0);
+            new RollupMatch(rollup, path, context, state).rewriteAggregate(grouping, 0);
             derivedData.proposeRollup(rollup, getProposalProbability(path.scan));
             return true;
         } catch (MismatchException _) {
@@ -142,10 +145,15 @@ public final class UseRollups implements OptimizerRule {
     private boolean isWorthwhile(FactPath path, RollupDefinition definition) throws MismatchException {
         ReductionEstimator estimator = new ReductionEstimator(path, state);
         double reduction = estimator.estimateReduction(definition);
-        if (reduction >= MIN_PROPOSED_REDUCTION || path.joined == null) {
+        PrunedScan first = state.pruner().pruneScan(path.scan);
+        double setBytes = estimator.estimateSetBytes(definition, reduction) * (double) first.getRowCount() / reduction;
+        int fileCount = Math.max(1, first.getFileCount());
+        if (setBytes / fileCount > RollupDefinition.getAutomaticLimitBytes(first.getSizeBytes() / fileCount)
+                || (path.joined != null && estimator.estimateJoinFanout(path.joined) > MAX_JOIN_FANOUT)) {
+            return false;
+        } else if (reduction >= MIN_PROPOSED_REDUCTION || path.joined == null) {
             return reduction >= MIN_PROPOSED_REDUCTION;
         }
-        PrunedScan first = state.pruner().pruneScan(path.scan);
         PrunedScan second = state.pruner().pruneScan(path.joined.scan());
         return (double) second.getRowCount() >= MIN_LARGE_JOIN_SHARE * (double) first.getRowCount()
                 && estimator.estimateGroupBytes(definition) * (double) first.getRowCount() / reduction

@@ -3,6 +3,7 @@ package io.nyala.plan.rollup;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
+import io.nyala.vector.type.PhysicalType;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,7 +39,14 @@ public final class KeyTranslator {
     /** Whether expression has the same values in zone as in that of definition. */
     public static boolean isValidInZone(RollupDefinition definition, Expression expression, ZoneId zone) {
         return !RollupDefinition.dependsOnZone(expression)
-                || definition.zone().getRules().equals(zone.getRules());
+                || definition.zone().equals(zone)
+                || (definition.zone().getRules().equals(zone.getRules()) && !canPrintZoneName(expression));
+    }
+
+    /** Zones with equal rules, such as UTC and GMT, still differ in their abbreviations. */
+    private static boolean canPrintZoneName(Expression expression) {
+        return (expression.type().getPhysicalType() == PhysicalType.BYTES && RollupDefinition.dependsOnZone(expression))
+                || expression.getChildren().stream().anyMatch(KeyTranslator::canPrintZoneName);
     }
 
     /**

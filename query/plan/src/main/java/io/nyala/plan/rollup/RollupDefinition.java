@@ -39,6 +39,12 @@ public record RollupDefinition(
         List<Measure> measures,
         ZoneId zone,
         boolean isAutomatic) {
+    /** A scan holds a whole entry in memory. */
+    public static final int MAX_ENTRY_BYTES = 32 << 20;
+    /** Larger entries of an automatic rollup save too little for their space. */
+    private static final int MIN_AUTOMATIC_SIZE_RATIO = 10;
+
+    private static final int MIN_AUTOMATIC_LIMIT_BYTES = 4096;
     /** No query allocates ids from here on. */
     private static final int FIRST_SOURCE_ID = 1 << 30;
 
@@ -71,6 +77,11 @@ public record RollupDefinition(
         private static Measure fromExpressions(String name, List<Expression> expressions) {
             return new Measure(name, expressions.subList(0, expressions.size() - 1), expressions.getLast());
         }
+    }
+
+    /** Returns the size of the largest entry that an automatic rollup of one table stores for a file of fileBytes. */
+    public static int getAutomaticLimitBytes(long fileBytes) {
+        return Math.clamp(fileBytes / MIN_AUTOMATIC_SIZE_RATIO, MIN_AUTOMATIC_LIMIT_BYTES, MAX_ENTRY_BYTES);
     }
 
     /** Returns the column that stands for column in every definition. */

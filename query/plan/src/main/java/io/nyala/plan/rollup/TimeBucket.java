@@ -47,7 +47,7 @@ public record TimeBucket(Expression key, Expression operand, String unit) {
                 : null;
     }
 
-    /** Like findBucket, and for a field such as extract(hour FROM t) returns the buckets within which it is constant. */
+    /** Like findBucket, and for a field such as extract(hour FROM t) returns the buckets of that field's unit. */
     public static @Nullable TimeBucket findGranularity(Expression expression) {
         return expression instanceof Call call
                         && (call.name().equals("extract") || call.name().equals("date_part"))
@@ -78,6 +78,8 @@ public record TimeBucket(Expression key, Expression operand, String unit) {
         return granularity != null
                 && granularity.operand.equals(operand)
                 && dividesUnit(granularity.unit)
+                // Unlike the other fields, that of seconds includes the fraction of its unit.
+                && (!granularity.unit.equals("second") || findBucket(expression) != null)
                 && (!isShortAndZoned() || context.zone().getRules().isFixedOffset());
     }
 

@@ -3,6 +3,7 @@ package io.nyala.testing.sql.derived;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.File;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -32,17 +34,27 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class DerivedDataTestBase {
     private static final long HEAP_BYTES = 512 << 20;
     static LocalCluster cluster;
+    static Path externalDirectory;
     Connection session;
     String schemaName;
 
     @BeforeAll
-    static void startCluster(@TempDir Path directory) {
+    static void startCluster(@TempDir Path directory, @TempDir Path lakeDirectory) {
+        externalDirectory = lakeDirectory;
         cluster = LocalCluster.start(
                         directory,
                         4,
                         1,
                         HEAP_BYTES,
-                        Map.of("compaction-delay", "2s", "query-threads", "3", "automatic-rollup-space", "100m"))
+                        Map.of(
+                                "compaction-delay",
+                                "2s",
+                                "query-threads",
+                                "3",
+                                "automatic-rollup-space",
+                                "100m",
+                                "external-locations",
+                                externalDirectory.toUri().toString()))
                 .awaitFeatureLevel();
     }
 
@@ -97,12 +109,45 @@ abstract class DerivedDataTestBase {
         return LocalCluster.executeSql(session, sql).toString();
     }
 
-    /** Asserts that sql has the same rows with derived data as without. */
+    /** Asserts that sql has the same rows with derived data as without, and succeeds. */
     void checkResult(String sql) throws SQLException {
         execute("SET use_rollups = off; SET use_indexes = off");
         List<String> expected = listSortedRows(sql);
         execute("RESET use_rollups; RESET use_indexes");
         assertThat(listSortedRows(sql)).as(sql).isEqualTo(expected);
+    }
+
+    /** Asserts that sql has the same rows or the same SQLSTATE with rollups as without, and returns them. Needs autocommit. */
+    String checkOutcome(String sql) throws SQLException {
+        execute("SET use_rollups = off");
+        String expected = fetchOutcome(sql);
+        execute("RESET use_rollups");
+        assertThat(fetchOutcome(sql)).as(sql).isEqualTo(expected);
+        return expected;
+    }
+
+    String fetchOutcome(String sql) {
+        try {
+            return listSortedRows(sql).toString();
+        } catch (SQLException e) {
+            return e.getSQLState();
+        }
+    }
+
+    /** Repeats sql past the query cache until the cluster has an automatic rollup. */
+    void createAutomaticRollup(String sql) throws SQLException {
+        execute("SET query_cache = on");
+        Await.waitUntil("an automatic rollup exists", () -> {
+            executeUncached(sql);
+            return !execute(
+                            "SELECT rollup_name FROM system.rollups WHERE is_automatic AND schema_name = current_schema")
+                    .equals("[]");
+        });
+    }
+
+    String executeUncached(String sql) throws SQLException {
+        execute("SET query_cache_tag = '%s'".formatted(UUID.randomUUID()));
+        return execute(sql);
     }
 
     /** Returns the sum of a counter in the EXPLAIN ANALYZE of sql. */
