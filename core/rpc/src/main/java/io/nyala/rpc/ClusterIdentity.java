@@ -72,16 +72,25 @@ public final class ClusterIdentity {
     public void bindDirectory(Path directory) throws IOException {
         Path file = directory.resolve(FILE_NAME);
         VersionedFile.Content content = FORMAT.findContent(file).orElse(null);
-        long storedId = content == null
-                ? UNKNOWN
-                : HexFormat.fromHexDigitsToLong(
-                        content.body().substring(ID_PREFIX.length()).strip());
+        long storedId = content == null ? UNKNOWN : parseId(content);
         setId(storedId);
         if (content == null || storedId == UNKNOWN) {
             addListener(() -> writeFile(file));
         } else if (content.version() < FORMAT.version()) {
             upgradeRequest.thenRun(() -> writeFile(file));
         }
+    }
+
+    /** Returns the id in the file FILE_NAME in directory, or UNKNOWN if that is missing or damaged. */
+    public static long readId(Path directory) throws IOException {
+        return FORMAT.findContent(directory.resolve(FILE_NAME))
+                .map(ClusterIdentity::parseId)
+                .orElse(UNKNOWN);
+    }
+
+    private static long parseId(VersionedFile.Content content) {
+        return HexFormat.fromHexDigitsToLong(
+                content.body().substring(ID_PREFIX.length()).strip());
     }
 
     private void writeFile(Path file) {

@@ -11,6 +11,7 @@ import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BackupDirectory;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
@@ -125,6 +126,7 @@ public final class BackupCopier {
                         (int) Math.max(1, BATCHES_PER_WORKER * workerCount), batch -> copyBatch(state, batch)))
                 .forEach(outcome -> {
                     for (FileIdentity file : outcome.batch.files) {
+                        recordVerification(file, !outcome.failedFiles.contains(file));
                         if (!outcome.failedFiles.contains(file)) {
                             doneFiles.add(file);
                             copiedCount++;
@@ -141,11 +143,20 @@ public final class BackupCopier {
         return failures.stream().allMatch(outcome -> lostFiles.containsAll(outcome.failedFiles));
     }
 
+    /** A worker reads an existing copy before it replaces it, but may not have answered. */
+    private void recordVerification(FileIdentity file, boolean isCopied) {
+        try {
+            directory.recordVerification(file, isCopied || directory.hasReadableCopy(file));
+        } catch (IOException e) {
+            throw StorageErrors.createWriteError(e);
+        }
+    }
+
     private List<FileBatch> planBatches(MetadataState state) {
         Map<Integer, List<FileIdentity>> filesBySetId = new HashMap<>();
         FileReferences.ofLiveFiles(state).streamFiles().forEach(storedFile -> {
             FileIdentity file = storedFile.identity();
-            if (!doneFiles.contains(file) && (verifiesExistingFiles || !directory.containsFile(file))) {
+            if (!doneFiles.contains(file) && (verifiesExistingFiles || !directory.containsTrustedFile(file))) {
                 filesBySetId
                         .computeIfAbsent(storedFile.replicaSetId(), _ -> new ArrayList<>())
                         .add(file);

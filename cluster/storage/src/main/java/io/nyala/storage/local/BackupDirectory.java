@@ -75,6 +75,20 @@ public record BackupDirectory(Path root) {
         return getPath(file).toFile().length() == file.sizeBytes();
     }
 
+    /** Whether the file has the right size, and did not fail its last verification. */
+    public boolean containsTrustedFile(FileIdentity file) {
+        return containsFile(file) && Files.notExists(getDamageMarker(file));
+    }
+
+    /** Stores the result of a verification of an existing copy, since later runs may compare only sizes. */
+    public void recordVerification(FileIdentity file, boolean isIntact) throws IOException {
+        if (isIntact) {
+            Files.deleteIfExists(getDamageMarker(file));
+        } else if (containsFile(file)) {
+            DurableFiles.replaceFile(getDamageMarker(file), new byte[0]);
+        }
+    }
+
     public boolean hasIntactCopy(FileIdentity file) throws IOException {
         return containsFile(file)
                 && ChecksumFiles.computeChecksums(getPath(file)).matchesFile(file);
@@ -115,7 +129,9 @@ public record BackupDirectory(Path root) {
 
     /** Deletes all data files but keptFiles, and what interrupted copies have left. Returns how many it deleted. */
     public long retainFiles(Set<FileIdentity> keptFiles) throws IOException {
-        Set<Path> keptPaths = keptFiles.stream().map(this::getPath).collect(Collectors.toSet());
+        Set<Path> keptPaths = keptFiles.stream()
+                .flatMap(file -> Stream.of(getPath(file), getDamageMarker(file)))
+                .collect(Collectors.toSet());
         long deletedCount = 0;
         for (Path directory : listChildren(getFileDirectory())) {
             for (Path path : listChildren(directory)) {
@@ -144,6 +160,11 @@ public record BackupDirectory(Path root) {
         return root.resolve("damaged-" + backupNumber);
     }
 
+    /** Returns the path of the file that tells where the backup was taken. */
+    public Path getSourcePath(int backupNumber) {
+        return root.resolve("source-" + backupNumber);
+    }
+
     public Path getArchiveDirectory() {
         return root.resolve("metadata");
     }
@@ -161,6 +182,10 @@ public record BackupDirectory(Path root) {
                         .filter(path -> !path.toString().endsWith(TEMPORARY_SUFFIX))
                         .toList()
                 : List.of();
+    }
+
+    private Path getDamageMarker(FileIdentity file) {
+        return Path.of(getPath(file) + ".damaged");
     }
 
     private Path getPinDirectory() {

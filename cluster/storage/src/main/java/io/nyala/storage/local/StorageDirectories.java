@@ -99,7 +99,15 @@ public final class StorageDirectories implements AutoCloseable {
 
     /** All clusters use the same file ids, so this worker would replace or delete the files of another one. */
     private void checkCluster(Path path) throws IOException {
-        long ownerId = new ReplicaDirectory(Disk.getReplicaRoot(path)).readClusterId();
+        long claimedId = new ReplicaDirectory(Disk.getReplicaRoot(path)).readClusterId();
+        // The former data directory of a worker has a second record of its cluster.
+        long ownerId = claimedId != ClusterIdentity.UNKNOWN ? claimedId : ClusterIdentity.readId(path);
+        if (ownerId == ClusterIdentity.UNKNOWN && !mountPointsByPath.containsKey(path) && countReplicas(path) > 0) {
+            unlockDirectory(path);
+            throw new IOException(
+                    "%s has replicas of an unknown cluster, since its files/owner is missing or damaged. Empty it to use it here, or, if they are of this cluster, copy that file from another of its directories"
+                            .formatted(path));
+        }
         if (clusterIdentity.getId() == ClusterIdentity.UNKNOWN && ownerId != ClusterIdentity.UNKNOWN) {
             LOG.warn(
                     "The data directory takes the cluster id {} from storage directory {}",
@@ -121,19 +129,22 @@ public final class StorageDirectories implements AutoCloseable {
     }
 
     private void checkNoReplicaIsOmitted() throws IOException {
-        ReplicaDirectory directory = new ReplicaDirectory(Disk.getReplicaRoot(dataDirectory));
-        Path fileDirectory = directory.getProbes().fileDirectory();
-        if (paths.contains(dataDirectory) || !FileLookups.isDirectory(fileDirectory)) {
-            return;
-        }
-        directory.loadFileIds();
-        if (directory.getFileCount() > 0) {
+        long replicaCount = paths.contains(dataDirectory) ? 0 : countReplicas(dataDirectory);
+        if (replicaCount > 0) {
             throw new NyalaException(
                             SqlState.CONFIG_FILE_ERROR,
                             "storage-directories omits data-directory %s, which has %d replicas"
-                                    .formatted(dataDirectory, directory.getFileCount()))
+                                    .formatted(dataDirectory, replicaCount))
                     .withHint("Add it to storage-directories, or move its directory \"files\" into one of them.");
         }
+    }
+
+    private static long countReplicas(Path path) throws IOException {
+        ReplicaDirectory directory = new ReplicaDirectory(Disk.getReplicaRoot(path));
+        if (FileLookups.isDirectory(directory.getProbes().fileDirectory())) {
+            directory.loadFileIds();
+        }
+        return directory.getFileCount();
     }
 
     private void unlockDirectory(Path path) throws IOException {

@@ -30,6 +30,34 @@ class StorageDirectoriesTest {
     }
 
     @Test
+    void aNewDirectoryWithReplicasNeedsAnIntactOwner(@TempDir Path root) throws IOException {
+        clusterIdentity.setId(1);
+        Path own = root.resolve("own");
+        Path foreign = root.resolve("foreign");
+        assertThat(listAlerts(root, List.of(own), root)).isEmpty();
+        for (Path path : List.of(own, foreign)) {
+            Files.createFile(
+                    ReplicaDirectory.openDirectory(path.resolve("files")).getPath(1));
+        }
+        assertThat(listAlerts(root, List.of(own, foreign), root))
+                .singleElement()
+                .asString()
+                .contains("foreign has replicas of an unknown cluster");
+        Files.writeString(foreign.resolve("files/owner"), "damaged");
+        assertThat(listAlerts(root, List.of(own, foreign), root))
+                .singleElement()
+                .asString()
+                .contains("foreign has replicas of an unknown cluster");
+        ClusterIdentity foreignIdentity = new ClusterIdentity();
+        foreignIdentity.bindDirectory(foreign);
+        foreignIdentity.setId(2);
+        assertThat(listAlerts(root, List.of(own, foreign), root))
+                .singleElement()
+                .asString()
+                .contains("foreign belongs to cluster 0000000000000002");
+    }
+
+    @Test
     void anEmptyDataDirectoryTakesTheClusterIdOfItsStorageDirectories(@TempDir Path root) throws IOException {
         ReplicaDirectory.openDirectory(root.resolve("used/files")).claimForCluster(7);
 

@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.metadata.store.PackFile;
 import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.storage.local.BackupDirectory;
@@ -51,10 +52,11 @@ record BackupRetention(BackupDirectory directory) {
     }
 
     /**
-     * Keeps the newest keptCount complete backups whose commits state has, the damaged ones among them, and every backup
-     * of another history. The archives go first, so that an interruption leaves no backup that lacks files.
+     * Keeps the newest keptCount complete backups of source whose commits state has, the damaged ones among them, and every
+     * backup that may be of another source or history. The archives go first, so that an interruption leaves no backup that lacks files.
      */
-    void deleteOldBackups(MetadataState state, int keptCount, BackupVerifier verifier) throws IOException {
+    void deleteOldBackups(MetadataState state, BackupSource source, int keptCount, BackupVerifier verifier)
+            throws IOException {
         Set<FileIdentity> keptFiles = new HashSet<>();
         boolean areKeptFilesKnown = true;
         int ownCount = 0;
@@ -62,13 +64,25 @@ record BackupRetention(BackupDirectory directory) {
         for (int number : directory.listBackupNumbers().reversed()) {
             Path archive = directory.getArchivePath(number);
             MetadataState backup = tryReadArchive(archive).orElse(null);
-            if (backup != null && !(isSameCluster(state, backup) && Histories.containsCommits(state, backup))) {
+            Optional<BackupSource> backupSource = BackupSource.findSource(directory.getSourcePath(number));
+            if (backupSource.filter(source::matchesSource).isEmpty()) {
+                System.out.printf(
+                        "Keeping backup %d, which may be of a copy of this cluster or of its original: %s. Delete %s when you no longer need it.%n",
+                        number,
+                        backupSource
+                                .map(other -> "it was taken with " + other.formatSource())
+                                .orElse("its source is not recorded"),
+                        archive);
+                areKeptFilesKnown &= backup != null;
+                Optional.ofNullable(backup).ifPresent(other -> collectFiles(other, keptFiles));
+            } else if (backup != null && !(isSameCluster(state, backup) && Histories.containsCommits(state, backup))) {
                 System.out.printf(
                         "Keeping backup %d, which has commits that this cluster lacks. Delete %s when you no longer need them.%n",
                         number, archive);
                 collectFiles(backup, keptFiles);
-            } else if (ownCount >= keptCount) {
+            } else if (ownCount >= keptCount && (backup != null || isCorrupt(archive))) {
                 Files.delete(archive);
+                Files.delete(directory.getSourcePath(number));
                 Files.deleteIfExists(directory.getDamageMarker(number));
                 deletedCount++;
             } else if (backup == null) {
@@ -96,6 +110,16 @@ record BackupRetention(BackupDirectory directory) {
         System.out.printf(
                 "Deleted %d older backups and %d data files.%n",
                 deletedCount, areKeptFilesKnown ? directory.retainFiles(keptFiles) : 0);
+    }
+
+    /** Any other error, such as that of a mount, may hide a backup of another history. */
+    private static boolean isCorrupt(Path archive) {
+        try {
+            PackFile.open(archive);
+            return false;
+        } catch (IOException | NyalaException e) {
+            return e instanceof PackFile.CorruptPackException;
+        }
     }
 
     /** A cluster that release 6b86ebf restored as a new one has its source's id, and differs in having been restored. */

@@ -27,13 +27,21 @@ final class BackupVerifier {
 
     boolean isFileIntact(FileIdentity file) {
         return isIntactByFile.computeIfAbsent(
-                file, verifiesChecksums ? directory::hasReadableCopy : directory::containsFile);
+                file, verifiesChecksums ? directory::hasReadableCopy : directory::containsTrustedFile);
     }
 
     /** A run that verifies checksums stores its result, since later runs may compare only sizes. */
     boolean isBackupComplete(int number, MetadataState backup) throws IOException {
-        boolean hasAllFiles =
-                FileReferences.ofLiveFiles(backup).streamIdentities().allMatch(this::isFileIntact);
+        boolean hasAllFiles = true;
+        for (FileIdentity file :
+                FileReferences.ofLiveFiles(backup).streamIdentities().toList()) {
+            boolean isExamined = isIntactByFile.containsKey(file);
+            hasAllFiles &= isFileIntact(file);
+            if (verifiesChecksums && !isExamined) {
+                // An undo can make the file part of a later backup.
+                directory.recordVerification(file, isFileIntact(file));
+            }
+        }
         Path marker = directory.getDamageMarker(number);
         if (verifiesChecksums && hasAllFiles) {
             Files.deleteIfExists(marker);

@@ -39,11 +39,13 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                 throw new NyalaException(
                         SqlState.OBJECT_IN_USE, "another backup is being written to " + directory.root());
             }
+            BackupSource source = BackupSource.createFrom(settings);
             BackupCopier.Result result = copyFiles(verifiesExistingFiles);
             List<Integer> numbers = directory.listBackupNumbers();
             int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
             // An operator may have deleted a damaged archive with this number.
             Files.deleteIfExists(directory.getDamageMarker(number));
+            source.saveSource(directory.getSourcePath(number));
             StateArchive.writeArchive(directory.getArchivePath(number), result.state());
             System.out.printf(
                     "Wrote backup %d, of metadata version %d, to %s: %s %d data files with %d bytes.%n",
@@ -57,7 +59,7 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
             new BackupReader(result.state(), directory, number).checkOmittedFiles(result.lostFiles());
             BackupVerifier verifier = new BackupVerifier(directory, result.state(), verifiesExistingFiles);
             if (keptCount != null) {
-                new BackupRetention(directory).deleteOldBackups(result.state(), keptCount, verifier);
+                new BackupRetention(directory).deleteOldBackups(result.state(), source, keptCount, verifier);
             }
             if (verifiesExistingFiles) {
                 verifyBackups(verifier);

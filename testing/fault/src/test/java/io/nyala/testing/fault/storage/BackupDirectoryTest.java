@@ -10,6 +10,7 @@ import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -38,7 +39,7 @@ class BackupDirectoryTest {
 
     @BeforeAll
     static void startSource(@TempDir Path sourceRoot) {
-        source = StorageCluster.start(sourceRoot, 1, Map.of());
+        source = StorageCluster.start(sourceRoot, 1, LocalCluster.WITHOUT_SYSTEM_LOGS);
     }
 
     @AfterAll
@@ -51,7 +52,7 @@ class BackupDirectoryTest {
         source.query(CREATE_TABLE);
         backups.createBackup(source).checkSuccess();
         backups.seedNewCluster(source, root.resolve("copy")).checkSuccess();
-        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, LocalCluster.WITHOUT_SYSTEM_LOGS)) {
             waitUntil(
                     "the copy has its file",
                     () -> copy.query("SELECT id FROM orders").equals(List.of("7")));
@@ -82,7 +83,7 @@ class BackupDirectoryTest {
         backups.createBackup(source, "--keep", 1).checkSuccess();
 
         assertThat(backups.listFiles("files")).hasSize(1);
-        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, LocalCluster.WITHOUT_SYSTEM_LOGS)) {
             waitUntil(
                     "the restore has released its pin",
                     () -> backups.listFiles("restores").isEmpty());
@@ -160,7 +161,7 @@ class BackupDirectoryTest {
         assertThat(backup.errorText()).contains("backup 2 is damaged", "[public.orders]", "no intact replica");
         assertThat(backups.seedNewCluster(source, root.resolve("copy")).errorText())
                 .contains("[public.orders]");
-        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, LocalCluster.WITHOUT_SYSTEM_LOGS)) {
             waitUntil(
                     "the copy has the intact table",
                     () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
@@ -198,13 +199,59 @@ class BackupDirectoryTest {
     }
 
     @Test
+    void keepDoesNotCountABackupWhoseFileFailedAnEarlierVerification() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        source.query("UPDATE orders SET id = 8");
+        backups.createBackup(source).checkSuccess();
+        Path copy = backups.listFiles("files").stream()
+                .max(Comparator.comparing(Path::getFileName))
+                .orElseThrow();
+        byte[] content = Files.readAllBytes(copy);
+        Files.write(copy, new byte[content.length]);
+        Files.writeString(source.listAssignedFiles("worker-1").iterator().next(), "corrupt");
+        assertThat(backups.createBackup(source, "--verify").errorText()).contains("backup 3 is damaged");
+
+        CommandRun plainRun = backups.createBackup(source, "--keep", 1);
+
+        assertThat(backups.directory().resolve("metadata/1")).exists();
+        assertThat(plainRun.errorText()).contains("backup 4 is damaged");
+        Files.write(copy, content);
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+        assertThat(backups.listFiles("files")).containsExactly(copy);
+    }
+
+    @Test
+    void keepSparesTheBackupsOfTheClusterThatThisOneWasCopiedFrom() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        Path originalFile = backups.listFiles("files").getFirst();
+        // From here on, source plays the copy, which differs from the original only in its directory.
+        Path copyConfig = Files.writeString(
+                root.resolve("copy.conf"),
+                Files.readString(Backups.getConfig(source))
+                        .replaceAll("(?m)^data-directory.*", "data-directory = " + root.resolve("copy")));
+        source.query("DROP TABLE orders");
+
+        for (int count = 0; count < 2; count++) {
+            CommandRun.executeCommand("backup", "create", "--config", copyConfig, "--keep", 1, backups.directory())
+                    .checkSuccess();
+        }
+
+        assertThat(backups.listFiles("metadata"))
+                .extracting(path -> path.getFileName().toString())
+                .containsExactly("1", "3");
+        assertThat(originalFile).exists();
+    }
+
+    @Test
     void aCopyThatLacksAFileIsBackedUp() throws Exception {
         source.query(CREATE_TABLE);
         Files.writeString(source.listAssignedFiles("worker-1").iterator().next(), "corrupt");
         source.query("CREATE TABLE lines AS SELECT 9 AS id");
         assertThat(backups.createBackup(source).errorText()).contains("backup 1 is damaged");
         backups.seedNewCluster(source, root.resolve("copy"));
-        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, Map.of())) {
+        try (StorageCluster copy = StorageCluster.start(root.resolve("copy"), 1, LocalCluster.WITHOUT_SYSTEM_LOGS)) {
             waitUntil(
                     "the copy has the intact table",
                     () -> copy.query("SELECT id FROM lines").equals(List.of("9")));
