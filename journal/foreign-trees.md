@@ -74,4 +74,4 @@ no footer key and is not DuckDB's, unless a bound is not UTF-8. A binary value t
 | Strings that a program wrote as Arrow's `binary` | Binary data that is valid UTF-8 | Infers `bytea`, and warns |
 
 A path that names one base directory, one data file without a log above it, or one temporary copy is loaded as asked. An update of the JDK's zone rules changes the converted times that it
-concerns, as it does in Hive, but not the bounds that a manifest has of them.
+concerns, as it does in Hive, so their bounds in the manifest are 26 hours wider.

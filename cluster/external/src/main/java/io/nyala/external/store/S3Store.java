@@ -50,6 +50,9 @@ final class S3Store implements ObjectStore {
                         .prefix(directory.getDirectoryPrefix())
                         .encodingType(EncodingType.URL)
                         .continuationToken(token)));
+        if (response.isTruncated() == null || (response.isTruncated() && response.nextContinuationToken() == null)) {
+            throw new IOException("the store answered with an incomplete listing");
+        }
         return new ListingPage(
                 response.contents().stream()
                         .map(object -> describeObject(

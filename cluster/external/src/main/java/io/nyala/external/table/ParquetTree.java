@@ -89,8 +89,8 @@ public final class ParquetTree implements TableSource {
         this.inference = inference;
         this.valueParser = valueParser;
         root = definition.getLocation();
-        coverage = ColumnCoverage.parseOption(
-                ColumnCoverage.ALL_NAMES + "," + definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), _ -> {});
+        coverage = ColumnCoverage.parseOption(definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), _ -> {})
+                .allowOtherNames();
         for (ObjectInfo object :
                 DataObjects.listObjects(context, root, definition.isEnabled(ExternalDefinition.ALL_FILES_CURRENT))) {
             objectsByKey.put(new FileKey(encodeSource(object), object.sizeBytes()), object);

@@ -37,6 +37,8 @@ public enum Feature {
     TOP_GROUP_FILTERS(6),
     /** An import may record the time zone of a file's writer in its column mapping. */
     WRITER_ZONES(6),
+    /** Every worker lists the empty base directories of a transactional Hive table. */
+    HIVE_BASE_LISTINGS(6),
     /** The file lists of start messages have tagged fields. */
     TAGGED_SCAN_FILES(6),
     /** Tables may have rollups. */

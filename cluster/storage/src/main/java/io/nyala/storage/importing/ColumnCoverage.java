@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,12 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
         return new ColumnCoverage(
                 optionValue == null || optionValue.isEmpty() ? List.of() : List.of(optionValue.split(",", -1)),
                 warningSink);
+    }
+
+    /** Returns a coverage that also allows every column which the table lacks. */
+    public ColumnCoverage allowOtherNames() {
+        return new ColumnCoverage(
+                Stream.concat(Stream.of(ALL_NAMES), excludedNames.stream()).toList(), warningSink);
     }
 
     /** Whether excludedNames lists name in any spelling, for names that cannot differ only in case. */
@@ -61,8 +68,18 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
         return names;
     }
 
+    /** An entry that names one of columns, and none of inputNames, also denotes the input that the column would match. */
     public Set<String> findExcludedNames(List<String> inputNames, List<Column> columns) {
-        return findExcludedNames(inputNames, name -> hasColumn(columns, name));
+        Set<String> names = findExcludedNames(inputNames, name -> hasColumn(columns, name));
+        Predicate<String> namesOnlyColumn = name -> excludedNames.contains(name) && !inputNames.contains(name);
+        if (columns.stream().map(Column::name).anyMatch(namesOnlyColumn)) {
+            ColumnMatcher.matchNames(inputNames, Set.copyOf(names), columns).forEach((column, index) -> {
+                if (namesOnlyColumn.test(column.name())) {
+                    names.add(inputNames.get(index));
+                }
+            });
+        }
+        return names;
     }
 
     /** Throws if an entry of excludedNames is none of inputNames, but another spelling of one that is loaded. */

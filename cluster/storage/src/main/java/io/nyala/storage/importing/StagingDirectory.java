@@ -3,6 +3,7 @@ package io.nyala.storage.importing;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.VersionedFile;
+import io.nyala.storage.local.LinuxFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
@@ -180,7 +181,9 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
             throw e;
         } catch (FileSystemException _) {
             // The file system has no hard links, or another user owns source.
-            if (FileLookups.exists(target, LinkOption.NOFOLLOW_LINKS)) {
+            if (LinuxFiles.tryRenameWithoutReplacing(source, target)) {
+                return;
+            } else if (FileLookups.exists(target, LinkOption.NOFOLLOW_LINKS)) {
                 throw new FileAlreadyExistsException(target.toString());
             }
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);

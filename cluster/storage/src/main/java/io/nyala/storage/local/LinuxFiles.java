@@ -12,18 +12,20 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The system calls that open and read a file only if the kernel has it in memory, which the JDK lacks. Each returns its
+ * The system calls that open and read a file only if the kernel has it in memory, or rename it without replacing another, which the JDK lacks. Each returns its
  * result, or the negated errno. They go through syscall(2), since linking a function takes tens of milliseconds.
  */
-final class LinuxFiles {
+public final class LinuxFiles {
     static final int EAGAIN = 11;
     static final int MAX_BLOCKING_BYTES = 2 << 20;
 
     private static final int EINTR = 4;
+    private static final int EEXIST = 17;
     private static final int MAX_READ_BYTES = 128 * 1024;
 
     private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
@@ -32,11 +34,13 @@ final class LinuxFiles {
     private static final long SYS_PREADV2 = IS_ARM ? 286 : 327;
     private static final long SYS_FADVISE64 = IS_ARM ? 223 : 221;
     private static final long SYS_OPENAT2 = 437;
+    private static final long SYS_RENAMEAT2 = IS_ARM ? 276 : 316;
 
     private static final long AT_FDCWD = -100;
     private static final long O_CLOEXEC = 0x80000;
     private static final long RESOLVE_CACHED = 0x20;
     private static final long RWF_NOWAIT = 8;
+    private static final long RENAME_NOREPLACE = 1;
     private static final long POSIX_FADV_RANDOM = 1;
     private static final long SEEK_END = 2;
 
@@ -69,6 +73,28 @@ final class LinuxFiles {
         long address = buffer.address();
         return (int) callSystem(
                 buffer, SYS_OPENAT2, AT_FDCWD, address + DATA_OFFSET, address + ARGUMENT_OFFSET, OPEN_HOW_BYTES, 0);
+    }
+
+    /** Returns false if the kernel or the file system lacks this kind of rename, or if it has failed for another cause than target. */
+    public static boolean tryRenameWithoutReplacing(Path source, Path target) throws FileAlreadyExistsException {
+        if (!IS_AVAILABLE) {
+            return false;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            long result = callSystem(
+                    arena.allocate(ARGUMENT_OFFSET, Long.BYTES),
+                    SYS_RENAMEAT2,
+                    AT_FDCWD,
+                    copyPath(source, arena).address(),
+                    AT_FDCWD,
+                    copyPath(target, arena).address(),
+                    RENAME_NOREPLACE,
+                    0);
+            if (result == -EEXIST) {
+                throw new FileAlreadyExistsException(target.toString());
+            }
+            return result == 0;
+        }
     }
 
     static long getSizeBytes(int descriptor) {
@@ -147,11 +173,27 @@ final class LinuxFiles {
         return descriptor >= 0 || descriptor == -EAGAIN;
     }
 
-    /** The fifth argument of the system call is 0: only preadv2 has one, the high half of a 32-bit position. */
+    private static MemorySegment copyPath(Path path, Arena arena) {
+        return arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET));
+    }
+
+    /** The fifth argument of the system call is 0, which for preadv2 is the high half of a 32-bit position. */
     private static long callSystem(
             MemorySegment buffer, long number, long first, long second, long third, long fourth, long sixth) {
+        return callSystem(buffer, number, first, second, third, fourth, 0, sixth);
+    }
+
+    private static long callSystem(
+            MemorySegment buffer,
+            long number,
+            long first,
+            long second,
+            long third,
+            long fourth,
+            long fifth,
+            long sixth) {
         try {
-            long result = (long) Handle.SYSCALL.invokeExact(buffer, number, first, second, third, fourth, 0L, sixth);
+            long result = (long) Handle.SYSCALL.invokeExact(buffer, number, first, second, third, fourth, fifth, sixth);
             return result < 0 ? -buffer.get(JAVA_INT, 0) : result;
         } catch (Throwable e) {
             throw new IllegalStateException("system call " + number + " could not be made", e);

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,27 @@ class StagingDirectoryTest {
         paths.forEach(path -> assertThat(importDirectory.resolve(path)).hasContent(path));
         assertThat(directory.getPath()).doesNotExist();
         assertThat(directory.getKeptPath()).doesNotExist();
+    }
+
+    /** A directory stands for a source to which no hard link can be made. */
+    @Test
+    void neverReplacesATargetWhereHardLinksFail(@TempDir Path directory) throws Exception {
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            for (int index = 0; index < 5000; index++) {
+                Path source = Files.createDirectory(directory.resolve("source" + index));
+                Path target = directory.resolve("target" + index);
+                Phaser barrier = new Phaser(2);
+                Future<?> move = executor.submit(() -> {
+                    barrier.arriveAndAwaitAdvance();
+                    return catchThrowable(() -> StagingDirectory.moveWithoutReplacing(source, target));
+                });
+                barrier.arriveAndAwaitAdvance();
+                LockSupport.parkNanos(index % 100 * 1000L);
+                boolean isCreated = catchThrowable(() -> Files.createDirectory(target)) == null;
+
+                assertThat(move.get() == null).as("whether the move succeeded").isNotEqualTo(isCreated);
+            }
+        }
     }
 
     @Test

@@ -167,6 +167,20 @@ class ForeignTreeTest extends LoadTestBase {
         }
     }
 
+    /** Later zone rules may move a time by hours, while the bounds of its file stay. */
+    @Test
+    void boundsOfHiveTimestampsAllowForOtherZoneRules() throws Exception {
+        copyFixture("hive-4.0.1-oslo");
+        execute(formatCreate(""));
+        assertThat(query("EXPLAIN SELECT id FROM created WHERE at > '9999-12-31 12:00'")
+                        .toString())
+                .contains("files: 1 of 1");
+        assertThat(query("EXPLAIN SELECT id FROM created WHERE at > '10000-01-03'")
+                        .toString())
+                .doesNotContain("files: 1 of 1");
+        assertThat(query("SELECT max(at) FROM created")).containsExactly("9999-12-31 00:00:00");
+    }
+
     @Test
     void keepsTheInstantsAndLocalTimesOfHiveAcrossRewrites() throws Exception {
         Path file = copyFixture("hive-4.0.1-oslo");

@@ -93,6 +93,11 @@ class LoadValueRulesTest extends LoadTestBase {
         assertLoadFails(file, "\"Secret\" is not in the input", "--upsert", "--exclude-column", "Secret");
         assertLoadSucceeds(file, "--upsert", "--exclude-column", "secret");
         assertThat(query("TABLE t")).containsExactlyInAnyOrder("1|2|old", "2|3|null");
+
+        execute("ALTER TABLE t RENAME secret TO secret_code");
+        assertLoadSucceeds(
+                writeText("b.csv", "n,kg,secretCode\n1,4,new\n"), "--upsert", "--exclude-column", "secret_code");
+        assertThat(query("SELECT * FROM t WHERE n = 1")).containsExactly("1|4|old");
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Forwards HTTP connections to a port on loopback, and injects faults into ranged reads. */
@@ -21,10 +22,15 @@ final class FaultProxy implements AutoCloseable {
 
     private static final byte[] THROTTLED_RESPONSE =
             "HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] EMPTY_RESPONSE =
+            "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);
     private static final int TRUNCATED_BYTES = 4096;
 
     /** Each ranged read takes one. */
     final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
+
+    /** Whether the next listing gets status 200 without a body. */
+    final AtomicBoolean omitsNextListing = new AtomicBoolean();
 
     volatile boolean isDown;
 
@@ -62,7 +68,10 @@ final class FaultProxy implements AutoCloseable {
                 Fault fault = new String(buffer, 0, length, StandardCharsets.US_ASCII).contains("bytes=")
                         ? faults.poll()
                         : null;
-                if (fault == Fault.THROTTLE) {
+                if (new String(buffer, 0, length, StandardCharsets.US_ASCII).contains("list-type=2")
+                        && omitsNextListing.getAndSet(false)) {
+                    client.getOutputStream().write(EMPTY_RESPONSE);
+                } else if (fault == Fault.THROTTLE) {
                     client.getOutputStream().write(THROTTLED_RESPONSE);
                 } else if (fault != Fault.STALL) {
                     remainingBytes.set(fault == Fault.TRUNCATE ? TRUNCATED_BYTES : Long.MAX_VALUE);

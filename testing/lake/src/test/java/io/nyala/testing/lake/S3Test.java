@@ -50,6 +50,15 @@ class S3Test extends S3TestBase {
     }
 
     @Test
+    void listingWithoutABodyIsRetried() throws Exception {
+        List<String> expected = createTable("e", 1, 10);
+        proxy.omitsNextListing.set(true);
+        execute("REFRESH TABLE e");
+        assertThat(proxy.omitsNextListing).isFalse();
+        assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
+    }
+
+    @Test
     void replacedObjectIsNeverMixedWithCachedRanges() throws Exception {
         createTable("e", 1, 400_000);
         assertThat(queryRows("SELECT count(code) FROM e WHERE id < 10")).containsExactly("10");

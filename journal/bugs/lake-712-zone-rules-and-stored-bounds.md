@@ -1,0 +1,13 @@
+# lake-712: new zone rules could move Hive's timestamps outside their stored bounds
+
+**Found by** a model reviewer who read the journal.
+
+**Symptom.** Not seen. After an update of the JDK, an imported time could be pruned, and `max()` could differ from the rows.
+
+**Cause.** A scan converts Hive's `INT96` values by the current rules, but the import stored exact bounds under the rules of its day.
+
+**Fix.** Those bounds are inexact, and 26 hours wider on each side. The times themselves follow the new rules, as they do in Hive. Files that release 0.5 imported keep their bounds until they are rewritten.
+
+**Test.** `ForeignTreeTest.boundsOfHiveTimestampsAllowForOtherZoneRules`. It checks the bounds, and does not change the rules.
+
+**Cost.** A condition on such a column reads the files of one more day on each side.
