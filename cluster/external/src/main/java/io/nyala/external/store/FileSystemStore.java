@@ -145,7 +145,7 @@ record FileSystemStore(List<ObjectUrl> allowedUrls) implements ObjectStore {
     /** A rewrite within the tick of the change time keeps the version, so no byte may be cached before that tick has passed. */
     private static void awaitNextTick(ObjectInfo object) {
         Instant changeTime = Instant.EPOCH.plusNanos(object.version());
-        Duration tick = changeTime.getNano() == 0 ? COARSE_TICK : FINE_TICK;
+        Duration tick = object.version() % TimeUnit.SECONDS.toNanos(1) == 0 ? COARSE_TICK : FINE_TICK;
         Duration age = Duration.between(changeTime, Instant.now());
         if (age.abs().compareTo(tick) < 0) {
             try {
