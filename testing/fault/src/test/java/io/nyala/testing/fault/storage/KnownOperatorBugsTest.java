@@ -1,0 +1,172 @@
+package io.nyala.testing.fault.storage;
+
+import static io.nyala.testing.harness.Await.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.testing.fault.query.BlockedFileCalls;
+import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs of backups, of the system logs and of repair. */
+@Timeout(300)
+class KnownOperatorBugsTest {
+    /** The position of the format version in a pack, after the magic number. */
+    private static final int FORMAT_VERSION_OFFSET = 4;
+
+    private static StorageCluster cluster;
+
+    private final Path root;
+    private final Backups backups;
+
+    KnownOperatorBugsTest(@TempDir Path root) {
+        this.root = root;
+        backups = new Backups(root.resolve("backup"));
+    }
+
+    @BeforeAll
+    static void startCluster(@TempDir Path clusterRoot) {
+        cluster = StorageCluster.start(
+                clusterRoot, 4, Map.of("query-history-interval", "1s", "repair-delay", "2s", "scrub-interval", "1s"));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createTable() throws Exception {
+        cluster.query("""
+                DROP TABLE IF EXISTS readings;
+                CREATE TABLE readings PARTITIONED BY (sensor) AS SELECT id, id % 40 AS sensor FROM generate_series(1, 400) id""");
+    }
+
+    @Test
+    @KnownBug(id = "operations-840", failure = "the backup has ended")
+    void aBackupEndsIfItsDirectoryIsBlockedOnAWorker() throws Exception {
+        backups.createBackup(cluster).checkSuccess();
+        BlockedFileCalls.restartWorkers(cluster.nodes(), root.resolve("faults.so"));
+        cluster.query("INSERT INTO readings SELECT id, id FROM generate_series(1, 400) id");
+        // Only worker-4 keeps the library.
+        cluster.nodes().killNodes("worker-1", "worker-2", "worker-3");
+        cluster.nodes().startAllNodes();
+        Path triggerFile = Files.createFile(backups.directory().resolve("block-writes"));
+
+        CompletableFuture<CommandRun> run = CompletableFuture.supplyAsync(() -> backups.createBackup(cluster));
+        try {
+            waitUntil("the backup has ended", run::isDone);
+            assertThat(backups.directory().resolve("has-blocked")).exists();
+        } finally {
+            Files.delete(triggerFile);
+            run.join().checkSuccess();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "security-841", failure = "the logins during the disk error")
+    void auditRecordsOutlastAnErrorOfTheirDisk() throws Exception {
+        Path spoolDirectory = cluster.nodes().getDataDirectory("worker-3").resolve("system-logs/audit_log");
+        String loginQuery =
+                "SELECT event FROM system.audit_log WHERE event = 'login' AND coordinator_name = 'worker-3'";
+
+        Path movedDirectory = Files.move(spoolDirectory, spoolDirectory.resolveSibling("moved"));
+        try {
+            cluster.query(2, "SELECT 1");
+            waitUntil(
+                    "a write of the spool has failed",
+                    () -> cluster.nodes().readLog("worker-3").contains("Cannot store the records of system.audit_log"));
+        } finally {
+            Files.move(movedDirectory, spoolDirectory);
+        }
+        String endTime = cluster.query("SELECT now()").getFirst();
+        cluster.query(2, "SELECT 1");
+        waitUntil(
+                "the later login is loaded",
+                () -> !cluster.query(loginQuery + " AND event_time > '" + endTime + "'")
+                        .isEmpty());
+
+        assertThat(cluster.query(loginQuery + " AND event_time <= '" + endTime + "'"))
+                .as("the logins during the disk error")
+                .hasSize(1);
+    }
+
+    @Test
+    @KnownBug(id = "operations-843", failure = "the archive of a later release")
+    void keepSparesTheBackupOfALaterRelease() throws Exception {
+        backups.createBackup(cluster).checkSuccess();
+        Path archive = backups.directory().resolve("metadata/1");
+        try (RandomAccessFile file = new RandomAccessFile(archive.toFile(), "rw")) {
+            file.seek(FORMAT_VERSION_OFFSET);
+            file.writeInt(1000);
+        }
+
+        backups.createBackup(cluster, "--keep", 1);
+
+        assertThat(archive).as("the archive of a later release").exists();
+    }
+
+    @Test
+    @KnownBug(id = "operations-844", failure = "worker-1 has no damaged replica left")
+    void aReplicaThatAFullWorkerHasLostIsReplaced() throws Exception {
+        String countQuery = "SELECT min(live_replica_count) FROM system.files WHERE table_name = 'readings'";
+        // Repair replaces no member while all workers are full, or while only worker-1 runs.
+        restartWorkers("99999g", "worker-1", "worker-2", "worker-3", "worker-4");
+        restartWorkers("128m", "worker-2", "worker-3", "worker-4");
+        try {
+            waitUntil(
+                    "every file has three live replicas",
+                    () -> cluster.query(countQuery).equals(List.of("3")));
+            for (Path replica : cluster.listAssignedFiles("worker-1")) {
+                Files.writeString(replica, "damaged");
+            }
+            waitUntil(
+                    "the scrub has found the damage",
+                    () -> cluster.nodes().readMetric("worker-1", "nyala_damaged_replicas") > 0
+                            || cluster.nodes().readMetric("worker-1", "nyala_restored_replicas_total") > 0);
+
+            waitUntil(
+                    "worker-1 has no damaged replica left",
+                    Duration.ofSeconds(30),
+                    () -> cluster.nodes().readMetric("worker-1", "nyala_damaged_replicas") == 0
+                            && cluster.query(countQuery).equals(List.of("3")));
+        } finally {
+            restartWorkers("128m", "worker-1");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-845", failure = "the exit status of --verify")
+    void verifyFailsForACorruptArchive() throws Exception {
+        backups.createBackup(cluster).checkSuccess();
+        Files.writeString(backups.directory().resolve("metadata/1"), "damaged");
+
+        assertThat(backups.createBackup(cluster, "--verify").exitStatus())
+                .as("the exit status of --verify")
+                .isOne();
+    }
+
+    private static void restartWorkers(String diskReserve, String... workerNames) {
+        cluster.nodes().killNodes(workerNames);
+        CommandRun.executeCommand(
+                        "cluster",
+                        "start",
+                        "--dir",
+                        cluster.nodes().getDirectory().getRoot(),
+                        "--set",
+                        "disk-reserve=" + diskReserve)
+                .checkSuccess();
+    }
+}
