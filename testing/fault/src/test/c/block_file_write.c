@@ -1,5 +1,6 @@
 /* An LD_PRELOAD library that blocks each write, fsync and unlink of a file for as long as a directory above it contains a
-   file named "block-writes". "block-fsyncs" blocks only fsync. A blocked call creates "has-blocked" in that directory. */
+   file named "block-writes". "block-fsyncs" blocks only fsync, and "block-reads" only read and pread.
+   A blocked call creates "has-blocked" in that directory. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <limits.h>
@@ -38,6 +39,18 @@ ssize_t pwrite(int descriptor, const void *data, size_t size, off_t offset) {
 }
 
 ssize_t pwrite64(int descriptor, const void *data, size_t size, off64_t offset) __attribute__((alias("pwrite")));
+
+ssize_t read(int descriptor, void *data, size_t size) {
+  wait_for_descriptor(descriptor, "block-reads");
+  return syscall(SYS_read, descriptor, data, size);
+}
+
+ssize_t pread(int descriptor, void *data, size_t size, off_t offset) {
+  wait_for_descriptor(descriptor, "block-reads");
+  return syscall(SYS_pread64, descriptor, data, size, offset);
+}
+
+ssize_t pread64(int descriptor, void *data, size_t size, off64_t offset) __attribute__((alias("pread")));
 
 int fsync(int descriptor) {
   wait_for_descriptor(descriptor, "block-writes");

@@ -22,6 +22,12 @@ public interface FileReadAccess {
     /** Opens a copy from one of workerNames, which stays in this worker's bounded cache. */
     CompletableFuture<OpenFile> openRemoteFile(DataFile file, List<String> workerNames);
 
+    /** Like openRemoteFile, for a query thread. See FileOpener.openNonblocking. */
+    default CompletableFuture<OpenFile> openRemoteNonblocking(
+            DataFile file, List<String> workerNames, ReadAccount account) {
+        return openRemoteFile(file, workerNames);
+    }
+
     /** Starts the download that openRemoteFile would need. */
     void prefetchFile(DataFile file, List<String> workerNames);
 

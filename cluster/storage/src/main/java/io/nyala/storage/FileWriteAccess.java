@@ -40,12 +40,12 @@ public interface FileWriteAccess {
         return future;
     }
 
-    /** Returns future, which may use any disk that is online now, and fails if one of those is blocked before it completes. */
-    default <T> CompletableFuture<T> watchOnlineDisks(CompletableFuture<T> future) {
+    /** Returns future, which may use any disk that is not offline as blocked now, and fails if one of those is blocked before it completes. */
+    default <T> CompletableFuture<T> watchUsableDisks(CompletableFuture<T> future) {
         return future;
     }
 
-    /** Blocks. Runs call on a thread of its own, and throws as watchOnlineDisks does. call may then still complete later. */
+    /** Blocks. Runs call on a thread of its own, and throws as watchUsableDisks does. call may then still complete later. */
     default <T> T runUnlessBlocked(DiskCall<T> call) {
         Supplier<T> job = () -> {
             try {
@@ -54,7 +54,7 @@ public interface FileWriteAccess {
                 throw StorageErrors.convertWriteError(e);
             }
         };
-        return Futures.awaitResult(watchOnlineDisks(new CompletableFuture<T>())
+        return Futures.awaitResult(watchUsableDisks(new CompletableFuture<T>())
                 .completeAsync(job, Thread.ofPlatform().daemon().name("storage-job")::start));
     }
 

@@ -19,6 +19,7 @@ import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.local.OpenFile;
+import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.Throttle;
 import io.nyala.storage.write.PendingFile;
@@ -291,9 +292,19 @@ public final class Compactor {
 
     private OpenFile openFile(MetadataSnapshot snapshot, DataFile file) {
         List<String> holderNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames();
-        return holderNames.contains(services.getLocalName())
-                ? store.openLocalFile(file)
-                : Futures.awaitResult(store.openRemoteFile(file, holderNames));
+        List<String> peerNames = holderNames.stream()
+                .filter(name -> !name.equals(services.getLocalName()))
+                .toList();
+        if (peerNames.size() < holderNames.size()) {
+            try {
+                return store.openLocalFile(file);
+            } catch (ReplicaFailureException e) {
+                if (peerNames.isEmpty()) {
+                    throw e;
+                }
+            }
+        }
+        return Futures.awaitResult(store.openRemoteFile(file, peerNames));
     }
 
     private RoaringBitmap readDeletedRows(DeletionVector vector) {

@@ -41,7 +41,8 @@ public record FooterBounds(ClusterServices services, FileStore store) {
     public void registerHandler(Executor executor) {
         services.transport().registerHandler(ClusterServices.BOUNDS_MESSAGE, message -> {
             BytesValue request = message.parsePayload(BytesValue.parser());
-            message.respondWhenComplete(CompletableFuture.supplyAsync(() -> answerRequest(request), executor));
+            message.respondWhenComplete(CompletableFuture.supplyAsync(
+                    () -> store.runUnlessBlocked(() -> answerRequest(request)), executor));
         });
     }
 

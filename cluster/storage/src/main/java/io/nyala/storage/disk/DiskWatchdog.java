@@ -30,7 +30,7 @@ public final class DiskWatchdog {
     public static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
     /** A probe starts once a write has run for this many checks, and as many have passed since the last progress. */
-    static final int PROBE_CHECK_COUNT = 3;
+    public static final int PROBE_CHECK_COUNT = 3;
 
     /** The disk is blocked once calls have run for this many checks without progress. */
     public static final int BLOCKED_CHECK_COUNT = 30;

@@ -6,6 +6,7 @@ import io.nyala.common.SqlState;
 import io.nyala.storage.disk.DiskCall;
 import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
+import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.read.DiskQueue;
 import io.nyala.storage.read.ReadAccount;
@@ -33,7 +34,7 @@ public final class Disk {
     private final Path path;
     private final MountCheck mountCheck;
     private final ReplicaDirectory directory;
-    private final DiskExecutor executor;
+    private final DiskExecutor executor = new DiskExecutor();
     private final Executor probeExecutor;
     private final DiskHealth health;
     private final DiskQueue readQueue;
@@ -49,7 +50,6 @@ public final class Disk {
     Disk(String workerName, Path path, MountCheck mountCheck, boolean isOnlyDisk, Executor probeExecutor) {
         this.path = path;
         this.mountCheck = mountCheck;
-        executor = isOnlyDisk ? DiskExecutor.createDirect() : DiskExecutor.createThreaded();
         readQueue = new DiskQueue(!isOnlyDisk);
         this.probeExecutor = probeExecutor;
         executor.addBlockListener(() -> readQueue.failPendingReads(DiskExecutor.createBlockedError()));
@@ -171,12 +171,17 @@ public final class Disk {
         }
     }
 
-    /** Does not block. See DiskHealth.checkDisk. */
+    /** Does not block. As DiskHealth.checkDisk. A late call or read starts a probe, and fails once the disk counts as blocked. */
     void checkDisk(boolean needsProbe) {
         if (isOpening) {
             return;
         }
-        health.checkDisk(needsProbe);
+        long callCheckCount = executor.checkCalls(health.isBlocked());
+        long readCheckCount = readQueue.checkStall();
+        health.checkDisk(needsProbe || Math.max(callCheckCount, readCheckCount) >= DiskWatchdog.PROBE_CHECK_COUNT);
+        if (readCheckCount >= DiskWatchdog.BLOCKED_CHECK_COUNT && health.isBlocked()) {
+            readQueue.failPendingReads(DiskExecutor.createBlockedError());
+        }
         if (!isMeasuring.getAndSet(true)) {
             probeExecutor.execute(() -> {
                 try {

@@ -372,9 +372,18 @@ public final class DiskSet {
         return future;
     }
 
-    /** Returns future, which fails if a disk that is online now goes offline as blocked before future completes. */
-    public <T> CompletableFuture<T> watchOnlineDisks(CompletableFuture<T> future) {
-        streamOnlineDisks().forEach(disk -> failWhenBlocked(disk, future));
+    /** Returns future, which fails if a disk is blocked before future completes, unless that is already offline as blocked. */
+    public <T> CompletableFuture<T> watchUsableDisks(CompletableFuture<T> future) {
+        for (Disk disk : disks) {
+            if (disk.isOnline() || !disk.getExecutor().isBlocked()) {
+                failWhenBlocked(disk, future);
+            }
+            if (disk.isOnline()) {
+                // The last working disk stays online.
+                disk.getHealth().getSyncWatchdog().watchFuture(future);
+                disk.getHealth().getBufferedWatchdog().watchFuture(future);
+            }
+        }
         return future;
     }
 

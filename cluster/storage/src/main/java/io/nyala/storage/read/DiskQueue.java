@@ -37,6 +37,9 @@ public final class DiskQueue {
     @GuardedBy("this")
     private boolean hasCompletedRead;
 
+    @GuardedBy("this")
+    private long stalledCheckCount;
+
     public DiskQueue() {
         this(false);
     }
@@ -101,6 +104,12 @@ public final class DiskQueue {
         return backlog;
     }
 
+    /** Returns for how many calls of this method, which has one caller, reads have run without the end of any. */
+    public synchronized long checkStall() {
+        stalledCheckCount = runningRequests.isEmpty() ? 0 : stalledCheckCount + 1;
+        return stalledCheckCount;
+    }
+
     /** Fails the futures of all waiting and running reads, for a disk that hangs. Running reads keep their slots. */
     public void failPendingReads(IOException error) {
         List<Request<?>> requests;
@@ -160,5 +169,6 @@ public final class DiskQueue {
         depthLimit.recordRead(elapsedNanos, runningRequests.size());
         runningRequests.remove(request);
         hasCompletedRead = true;
+        stalledCheckCount = 0;
     }
 }

@@ -19,6 +19,7 @@ import io.nyala.storage.FileStore;
 import io.nyala.storage.HandoverEstimate;
 import io.nyala.storage.backup.BackupServer;
 import io.nyala.storage.config.StorageConfig;
+import io.nyala.storage.disk.DiskExecutor;
 import io.nyala.storage.disk.DiskHealth;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.guard.GuardedMetadataService;
@@ -217,6 +218,10 @@ public final class StorageService implements FileStore, AutoCloseable {
             return Objects.requireNonNull(externalFiles).openBlocking(file);
         }
         Disk disk = replicas.getDisk(file.getContentId());
+        if (disk.getExecutor().isBlocked()) {
+            throw new ReplicaFailureException(
+                    services.getLocalName(), file.getContentId(), DiskExecutor.createBlockedError());
+        }
         return opener.openForMaintenance(
                 disk.getDirectory().getPath(file.getContentId()),
                 FileIdentity.of(file),
@@ -250,6 +255,12 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<OpenFile> openRemoteNonblocking(
+            DataFile file, List<String> workerNames, ReadAccount account) {
+        return cache.openNonblocking(FileIdentity.of(file), workerNames, account);
+    }
+
+    @Override
     public void prefetchFile(DataFile file, List<String> workerNames) {
         cache.prefetchFile(FileIdentity.of(file), workerNames);
     }
@@ -280,8 +291,8 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
-    public <T> CompletableFuture<T> watchOnlineDisks(CompletableFuture<T> future) {
-        return disks.watchOnlineDisks(future);
+    public <T> CompletableFuture<T> watchUsableDisks(CompletableFuture<T> future) {
+        return disks.watchUsableDisks(future);
     }
 
     @Override

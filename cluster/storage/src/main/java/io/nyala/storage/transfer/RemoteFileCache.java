@@ -13,6 +13,7 @@ import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.FileOpener;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.local.ReplicaFailureException;
+import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +67,10 @@ public final class RemoteFileCache {
         }
     }
 
+    private interface CopyOpener {
+        CompletableFuture<OpenFile> openCopy(Path path, Function<IOException, NyalaException> failureHandler);
+    }
+
     private static final class Entry {
         final CompletableFuture<Path> path;
         int pinCount;
@@ -104,10 +110,29 @@ public final class RemoteFileCache {
         this.capacityBytes = capacityBytes;
     }
 
+    /** Reads of the result wait for the disk. */
     public CompletableFuture<OpenFile> openFile(FileIdentity file, List<String> sourceNames) {
+        return openCopy(
+                file,
+                sourceNames,
+                (path, failureHandler) ->
+                        CompletableFuture.completedFuture(opener.openFile(path, file, failureHandler)));
+    }
+
+    /** See FileOpener.openNonblocking. */
+    public CompletableFuture<OpenFile> openNonblocking(
+            FileIdentity file, List<String> sourceNames, ReadAccount account) {
+        return openCopy(
+                file,
+                sourceNames,
+                (path, failureHandler) -> opener.openNonblocking(
+                        path, file, disks.getDisk(path).getReadQueue(), account, failureHandler));
+    }
+
+    private CompletableFuture<OpenFile> openCopy(FileIdentity file, List<String> sourceNames, CopyOpener copyOpener) {
         Entry entry = pinEntry(file, sourceNames);
         return entry.path
-                .thenApply(path -> opener.openFile(path, file, error -> {
+                .thenCompose(path -> copyOpener.openCopy(path, error -> {
                     removeEntry(file, entry);
                     return new ReplicaFailureException(localName, file.fileId(), error);
                 }))

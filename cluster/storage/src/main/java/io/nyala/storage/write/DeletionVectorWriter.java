@@ -5,6 +5,7 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.storage.FileWriteAccess;
+import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.VectorFileFormat;
 import java.io.ByteArrayOutputStream;
@@ -17,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.roaringbitmap.RoaringBitmap;
 
-/** Packs the deletion vectors of one write into few replicated files. Its methods block. Confined to one thread. */
+/** Packs the deletion vectors of one write into few replicated files. No method waits for a disk. Confined to one thread. */
 public final class DeletionVectorWriter {
     /** A bitmap holds 32-bit indexes. */
     public static final long MAX_ROW_COUNT = Integer.MAX_VALUE;
@@ -64,22 +65,25 @@ public final class DeletionVectorWriter {
     private void storeContent() {
         byte[] bytes = content.toByteArray();
         content.reset();
-        Path path = store.runUnlessBlocked(() -> writeTemporaryFile(bytes));
         long fileId = fileIds.allocateFileId();
         int checksum = BlockChecksums.computeChecksum(bytes, 0, bytes.length);
-        files.add(store.watchTemporaryFile(
-                        path, store.storeFile(fileId, path, new WrittenFile(bytes.length, 0, checksum)))
+        files.add(store.watchBufferedWrites(new CompletableFuture<Path>())
+                .completeAsync(store::createTemporaryPath, store.getShortWriteExecutor())
+                .thenCompose(path -> store.watchTemporaryFile(
+                        path,
+                        CompletableFuture.runAsync(() -> writeTemporaryFile(path, bytes), store.getShortWriteExecutor())
+                                .thenCompose(_ ->
+                                        store.storeFile(fileId, path, new WrittenFile(bytes.length, 0, checksum)))))
                 .thenApply(workerNames -> new NewFile(
                         fileId, bytes.length, 0, checksum, workerNames, new ColumnMapping(Map.of()), List.of())));
     }
 
-    private Path writeTemporaryFile(byte[] bytes) throws IOException {
-        Path path = store.createTemporaryPath();
+    private static void writeTemporaryFile(Path path, byte[] bytes) {
         try {
-            return Files.write(path, bytes);
+            Files.write(path, bytes);
         } catch (IOException e) {
-            Files.deleteIfExists(path);
-            throw e;
+            path.toFile().delete();
+            throw StorageErrors.createWriteError(e);
         }
     }
 }

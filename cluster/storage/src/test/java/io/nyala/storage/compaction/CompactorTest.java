@@ -108,7 +108,7 @@ class CompactorTest {
                 new Class<?>[] {FileStore.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "getFileExecutor" -> blockingExecutor;
-                    case "watchOnlineDisks" -> disks.watchOnlineDisks((CompletableFuture<?>) arguments[0]);
+                    case "watchUsableDisks" -> disks.watchUsableDisks((CompletableFuture<?>) arguments[0]);
                     case "runUnlessBlocked" -> InvocationHandler.invokeDefault(proxy, method, arguments);
                     default -> method.invoke(store, arguments);
                 });

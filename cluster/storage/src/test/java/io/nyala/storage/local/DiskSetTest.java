@@ -14,11 +14,13 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,6 +57,36 @@ class DiskSetTest {
         Files.createDirectory(directory);
         disks.checkDisks(hasMetadataFailed);
         assertThat(disks.findFailure()).isEmpty();
+    }
+
+    /** No probe ever ends, as on a blocked disk. */
+    @Test
+    void anOnlyDiskRunsCallsOnOtherThreadsAndFailsThoseThatAreBlocked() throws Exception {
+        DiskSet disks = DiskSet.openDisks("worker", List.of(root.resolve("a")), 0, _ -> {}, _ -> {});
+        Disk disk = disks.getDisks().getFirst();
+        assertThat(disk.<Thread>runCall(Thread::currentThread)).isNotSameAs(Thread.currentThread());
+
+        CompletableFuture<Boolean> started = new CompletableFuture<>();
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        Callable<Boolean> blockedCall = () -> disk.runCall(() -> started.complete(true) && released.join());
+        FutureTask<Boolean> call = new FutureTask<>(blockedCall);
+        Thread.startVirtualThread(call);
+        started.join();
+        CompletableFuture<Boolean> read = disk.getReadQueue().submitRead(ReadAccount.MAINTENANCE, 0, released::join);
+        CompletableFuture<Boolean> merge = disks.watchUsableDisks(new CompletableFuture<>());
+        try {
+            for (int round = 0; round < 2 * DiskWatchdog.BLOCKED_CHECK_COUNT; round++) {
+                disks.checkDisks(false);
+            }
+
+            assertThatThrownBy(call::get).hasCauseInstanceOf(DiskExecutor.BlockedDiskException.class);
+            assertThat(read).isCompletedExceptionally();
+            assertThat(merge).isCompletedExceptionally();
+            assertThat(disk.<String>runCall(() -> "a call that the disk answers"))
+                    .isNotEmpty();
+        } finally {
+            released.complete(true);
+        }
     }
 
     @Test

@@ -59,7 +59,7 @@ public record ScanSplit(
             case DataFile _, FilePart _ ->
                 remoteWorkerNames.isEmpty()
                         ? store.openNonblocking(file.getDataFile(), account)
-                        : store.openRemoteFile(file.getDataFile(), remoteWorkerNames);
+                        : store.openRemoteNonblocking(file.getDataFile(), remoteWorkerNames, account);
         };
     }
 

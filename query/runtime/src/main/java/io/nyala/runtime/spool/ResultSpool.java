@@ -2,6 +2,7 @@ package io.nyala.runtime.spool;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
+import io.nyala.common.Futures;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -91,11 +92,18 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
     @GuardedBy("this")
     private boolean isClosed;
 
+    private volatile Runnable cancellationCheck = () -> {};
+
     ResultSpool(SpoolDirectory directory, Executor writeExecutor, long groupLimitBytes) {
         this.groupLimitBytes = groupLimitBytes;
         this.writeExecutor = writeExecutor;
         this.file = directory.createFile();
         this.directory = directory;
+    }
+
+    /** @param check throws to end a wait of readBatch for the disk */
+    public void setCancellationCheck(Runnable check) {
+        cancellationCheck = check;
     }
 
     public synchronized long getRowCount() {
@@ -143,7 +151,7 @@ public final class ResultSpool implements ExchangeSink, AutoCloseable {
             return BatchCodec.decodeBatch(extent.unwrittenBytes());
         }
         byte[] bytes = new byte[extent.length()];
-        file.readBytes(extent.offset(), bytes, bytes.length, extent.checksum());
+        Futures.awaitResult(file.startRead(extent.offset(), bytes, bytes.length, extent.checksum()), cancellationCheck);
         return BatchCodec.decodeBatch(ByteBuffer.wrap(bytes));
     }
 

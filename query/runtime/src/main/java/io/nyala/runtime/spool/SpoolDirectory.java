@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class SpoolDirectory {
 
     private static final int WRITER_THREAD_COUNT = 4;
+    private static final int READER_THREAD_COUNT = 16;
     private static final long MIN_BACKLOG_BYTES = 8 << 20;
 
     private final Path directory;
@@ -25,6 +26,10 @@ public final class SpoolDirectory {
     private final AtomicLong diskBytes = new AtomicLong();
     final AtomicLong unwrittenBytes = new AtomicLong();
     final Executor writeExecutor;
+
+    /** A read on a session's virtual thread would hold its carrier, which other connections need. */
+    final Executor readExecutor = ThreadPools.createOnDemandPool("spool-read", READER_THREAD_COUNT);
+
     private final DiskWatchdog watchdog;
 
     public SpoolDirectory(Path directory, MemoryQuota memory, DiskLimit diskLimit) {
