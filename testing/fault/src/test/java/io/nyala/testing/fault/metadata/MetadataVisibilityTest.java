@@ -47,8 +47,20 @@ class MetadataVisibilityTest {
         cluster.startAllNodes();
     }
 
+    /** Has a cluster of its own, because the system logs would add their records and loads to the counted bytes. */
     @Test
-    void bytesPerChangeDoNotDependOnTableSize() throws SQLException {
+    void bytesPerChangeDoNotDependOnTableSize(@TempDir Path directory) throws SQLException {
+        LocalCluster sharedCluster = cluster;
+        try (LocalCluster quietCluster =
+                LocalCluster.start(directory, WORKER_COUNT, 1, 512 << 20, LocalCluster.WITHOUT_SYSTEM_LOGS)) {
+            cluster = quietCluster;
+            checkBytesPerChange();
+        } finally {
+            cluster = sharedCluster;
+        }
+    }
+
+    private void checkBytesPerChange() throws SQLException {
         cluster.executeSql(
                 0,
                 "CREATE TABLE readings (value int, gateway int) PARTITIONED BY (gateway); INSERT INTO readings SELECT n, n FROM generate_series(1, 500) AS n");

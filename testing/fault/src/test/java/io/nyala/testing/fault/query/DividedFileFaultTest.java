@@ -2,8 +2,13 @@ package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.parquet.write.BatchFileWriter;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.vector.Batch;
+import io.nyala.vector.type.DataType;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -26,16 +31,34 @@ class DividedFileFaultTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException, SQLException {
         cluster = new QueryCluster(directory, 1);
+        // A write may divide its rows among files of any sizes. An imported file keeps its eight row groups.
+        Path tree = Files.createDirectories(
+                cluster.nodes.getImportDirectory("worker-1").resolve("readings"));
+        List<DataType> types = List.of(DataType.BIGINT);
+        try (BatchFileWriter writer = new BatchFileWriter(tree.resolve("part.parquet"), List.of("id"), types)) {
+            for (long firstId = 1; firstId <= ROW_COUNT; firstId += Batch.TARGET_ROW_COUNT) {
+                writer.writeBatch(Batch.fromRows(
+                        types,
+                        LongStream.range(firstId, Math.min(firstId + Batch.TARGET_ROW_COUNT, ROW_COUNT + 1))
+                                .mapToObj(List::<Object>of)
+                                .toList()));
+            }
+            writer.finishFile();
+        }
+        cluster.nodes.executeSql(0, "CREATE TABLE readings FROM FILES 'readings'");
         cluster.nodes.executeSql(
-                0,
-                "CREATE TABLE readings AS SELECT id FROM generate_series(1, %d) id ORDER BY id".formatted(ROW_COUNT));
-        cluster.nodes.executeSql(0, "DELETE FROM readings WHERE id % " + DELETED_ID_MODULUS + " = 0");
-        // The file sizes vary between runs. Without check_benefits, files below one row group are divided too.
-        cluster.nodes.executeSql(0, "ALTER ROLE admin SET disabled_optimizer_rules = 'check_benefits'");
+                0, "SET deletion_vectors = always; DELETE FROM readings WHERE id % " + DELETED_ID_MODULUS + " = 0");
+        Await.waitUntil(
+                "the only file has three replicas",
+                () -> cluster.nodes
+                        .executeSql(
+                                0,
+                                "SELECT live_replica_count FROM system.files WHERE table_name = 'readings' AND kind = 'data'")
+                        .equals(List.of(List.of("3"))));
         try (Connection connection = cluster.openSession(0)) {
             assertThat(LocalCluster.executeSql(connection, "EXPLAIN ANALYZE " + QUERY)
                             .toString())
-                    .contains("file parts=");
+                    .containsPattern("file parts=[2-8]\\b");
         }
     }
 
