@@ -45,7 +45,11 @@ final class TargetAccess {
     /** Returns the rows of scan that the statement sees. MERGE instead fails at a visible row that it may not change. */
     PlanNode filterTarget(PlanNode scan) {
         trackReads(scan.getOutputColumns());
-        if (statement.upsert() != null) {
+        Statement.Upsert upsert = statement.upsert();
+        if (upsert != null) {
+            if (!upsert.keyColumnNames().isEmpty() || upsert.constraintName() != null) {
+                readColumnIds.addAll(PrimaryKey.of(table).columnIds());
+            }
             return ColumnGrant.canReadAllValues(
                             scope.state().getContext().snapshot(),
                             scope.getRoleId(),
@@ -101,6 +105,7 @@ final class TargetAccess {
                 result = policies.checkRows(result, newRow, isApplied, command, RowCheck.NEW_ROW);
                 if (appliesSelectPolicies
                         && (command == Privilege.UPDATE
+                                || statement.upsert() != null
                                 || !statement.returning().isEmpty())) {
                     result = policies.checkRows(result, newRow, isApplied, Privilege.SELECT, RowCheck.NEW_ROW_VISIBLE);
                 }

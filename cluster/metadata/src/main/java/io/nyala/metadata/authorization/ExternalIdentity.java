@@ -48,6 +48,16 @@ public record ExternalIdentity(boolean isExternalUser, List<String> groupNames) 
         return name.equals(AUTHENTICATION_SETTING) || name.equals(GROUPS_SETTING);
     }
 
+    /** Throws for a combination in which a login would make one external user a member of another. */
+    public void checkNotMappedUser(Role role) {
+        if (isExternalUser && !groupNames.isEmpty()) {
+            throw new NyalaException(
+                    SqlState.INVALID_GRANT_OPERATION,
+                    "role \"%s\" cannot both log in through an identity provider and have %s"
+                            .formatted(role.name(), GROUPS_SETTING));
+        }
+    }
+
     /** @param text null for the default */
     public ExternalIdentity withSetting(String name, @Nullable String text) {
         if (name.equals(GROUPS_SETTING)) {

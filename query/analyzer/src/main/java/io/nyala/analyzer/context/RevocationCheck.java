@@ -1,5 +1,9 @@
 package io.nyala.analyzer.context;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
+import io.nyala.metadata.relation.Relation;
+
 /** Applies the revocations that are newer than the snapshot of an analysis. */
 @FunctionalInterface
 public interface RevocationCheck {
@@ -12,5 +16,15 @@ public interface RevocationCheck {
     /** Returns false if roleId has since lost a column grant on relationId, or is restricted by other policies. */
     default boolean isWritable(int roleId, int relationId) {
         return true;
+    }
+
+    /** Throws SERIALIZATION_FAILURE unless isWritable. */
+    default void checkWritable(int roleId, Relation relation) {
+        if (!isWritable(roleId, relation.getId())) {
+            throw new NyalaException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of the privileges on \"" + relation.getName()
+                            + "\"");
+        }
     }
 }

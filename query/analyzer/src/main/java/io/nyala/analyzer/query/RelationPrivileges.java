@@ -43,11 +43,8 @@ public final class RelationPrivileges {
         if (privilege != Privilege.SELECT && relation instanceof TableMetadata table) {
             table.checkNotExternal();
         }
-        if (privilege != Privilege.SELECT && !context.revocationCheck().isWritable(roleId, relation.getId())) {
-            throw new NyalaException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access due to a concurrent change of the privileges on \"" + relation.getName()
-                            + "\"");
+        if (privilege != Privilege.SELECT) {
+            context.revocationCheck().checkWritable(roleId, relation);
         }
     }
 

@@ -3,6 +3,7 @@ package io.nyala.analyzer.query;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.AnalyzerLimits;
 import io.nyala.analyzer.context.ViewBindings.BoundRelation;
+import io.nyala.analyzer.context.VirtualTableLookup;
 import io.nyala.analyzer.expression.AsOfBinder;
 import io.nyala.analyzer.scope.ColumnOrigin;
 import io.nyala.analyzer.scope.CommonTableSource;
@@ -109,7 +110,7 @@ public final class RelationResolver {
         checkDatabaseName(name);
         List<String> schemaNames = name.getQualifier() != null ? List.of(name.getQualifier()) : getSearchPath();
         for (String schemaName : schemaNames) {
-            VirtualTable virtualTable = context.virtualTables().findTable(schemaName, name.getName());
+            VirtualTable virtualTable = getVirtualTables().findTable(schemaName, name.getName());
             if (virtualTable != null && (view == null || view.knowsSystemTable(schemaName, name.getName()))) {
                 return planVirtualTable(virtualTable, schemaName, name.getName());
             }
@@ -124,6 +125,15 @@ public final class RelationResolver {
             }
         }
         throw RelationNames.createUndefinedError(name).withHint(suggestRelation(name.getName(), schemaNames));
+    }
+
+    private VirtualTableLookup getVirtualTables() {
+        return view == null || !scope.state().checksPrivileges(true)
+                ? context.virtualTables()
+                : context.virtualTables()
+                        .withViewOwners(scope.views().stream()
+                                .map(enclosing -> enclosing.getView().getOwnerId())
+                                .toList());
     }
 
     private @Nullable Relation findStoredRelation(String schemaName, QualifiedName name) {
@@ -182,7 +192,7 @@ public final class RelationResolver {
             columns.add(scope.allocateColumn(columnName, table.getColumnTypes().get(columns.size())));
             scope.state().getCatalogVectors().recordColumn(columns.getLast());
         }
-        PlanNode scan = context.virtualTables()
+        PlanNode scan = getVirtualTables()
                 .planScan(
                         new VirtualScan(
                                 table,

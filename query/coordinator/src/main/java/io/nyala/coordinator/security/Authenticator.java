@@ -111,13 +111,9 @@ public final class Authenticator {
                     userName,
                     clientHost,
                     provider.getMethodName(),
-                    () -> Optional.of(new ExternalUsers(metadata, auditLog)
-                            .synchronizeRole(
-                                    userName,
-                                    clientHost,
-                                    verifyCredential(provider, userName, clientHost, credential))));
+                    () -> Optional.of(decideExternalLogin(provider, userName, clientHost, credential)));
         } catch (NyalaException e) {
-            // Only the audit log tells an unknown user from a wrong password.
+            // Only the audit log tells an unknown or excluded user from a wrong password.
             if (e.hasKind(ErrorKind.WRONG_CREDENTIALS)) {
                 return Optional.empty();
             }
@@ -132,12 +128,12 @@ public final class Authenticator {
                         role.canLogin() && ExternalIdentity.readFrom(role).isExternalUser());
     }
 
-    private Predicate<String> verifyCredential(
-            IdentityProvider provider, String userName, String clientHost, String credential) {
+    /** A user who may not log in gets the error and the delay of a wrong credential. */
+    private Role decideExternalLogin(IdentityProvider provider, String userName, String clientHost, String credential) {
         try {
             Predicate<String> isInGroup = provider.verifyCredential(userName, credential);
-            delayReply(userName, clientHost, true);
-            return isInGroup;
+            return new ExternalUsers(metadata, auditLog)
+                    .synchronizeRole(userName, clientHost, isInGroup, () -> delayReply(userName, clientHost, true));
         } catch (NyalaException e) {
             if (e.hasKind(ErrorKind.WRONG_CREDENTIALS)) {
                 delayReply(userName, clientHost, false);

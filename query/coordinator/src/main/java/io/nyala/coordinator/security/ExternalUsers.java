@@ -27,14 +27,21 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
     /** A connection pool opens many sessions at once, of which only one can create the role. */
     private static final int MAX_ATTEMPT_COUNT = 3;
 
-    /** Returns the role of an authenticated user, which the first login creates. Throws if the user may not log in. */
-    Role synchronizeRole(String userName, String clientHost, Predicate<String> isInGroup) {
+    /**
+     * Returns the role of an authenticated user, which the first login creates. Throws INVALID_PASSWORD if the user may not log in.
+     *
+     * @param admissionListener runs once it is known that the user may log in, before any change
+     */
+    Role synchronizeRole(String userName, String clientHost, Predicate<String> isInGroup, Runnable admissionListener) {
         long minVersion = 0;
         for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
             MetadataSnapshot snapshot = Futures.awaitResult(
                     StaleAccess.requestSnapshot(metadata, minVersion, candidate -> candidate.findRole(userName)));
             snapshot.checkFeature(Feature.ROLE_ATTRIBUTES, "a login through an identity provider");
             SequencedMap<Change, AuditRecord.Builder> changes = listChanges(snapshot, userName, isInGroup);
+            if (attemptIndex == 0) {
+                admissionListener.run();
+            }
             if (changes.isEmpty()) {
                 return snapshot.findRole(userName).orElseThrow();
             }
@@ -63,9 +70,13 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
             MetadataSnapshot snapshot, String userName, Predicate<String> isInGroup) {
         Map<Role, Boolean> expectedMemberships = new LinkedHashMap<>();
         for (Role group : snapshot.getRoles()) {
-            List<String> groupNames = ExternalIdentity.readFrom(group).groupNames();
-            if (!groupNames.isEmpty()) {
-                expectedMemberships.put(group, groupNames.stream().anyMatch(isInGroup));
+            ExternalIdentity identity = ExternalIdentity.readFrom(group);
+            if (!identity.groupNames().isEmpty()) {
+                // Release 0.5 let an external user have a mapping. A login revokes what that has granted.
+                expectedMemberships.put(
+                        group,
+                        !identity.isExternalUser()
+                                && identity.groupNames().stream().anyMatch(isInGroup));
             }
         }
         SequencedMap<Change, AuditRecord.Builder> changes = new LinkedHashMap<>();
@@ -73,13 +84,15 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
         Role user = snapshot.findRole(userName)
                 .orElseGet(() -> createUser(userName, expectedMemberships.containsValue(true)));
         if (!user.canLogin() || !ExternalIdentity.readFrom(user).isExternalUser()) {
-            throw new NyalaException(
-                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                    "role \"" + userName + "\" is not permitted to log in");
+            throw new NyalaException(SqlState.INVALID_PASSWORD, "role \"" + userName + "\" is not permitted to log in");
         } else if (snapshot.findRole(user.id()).isEmpty()) {
             changes.put(new Change.CreateRole(user), createRecord("CREATE ROLE", "CREATE USER " + quotedName));
         }
-        ExternalIdentity.checkNoMembers(user, snapshot.getRoles());
+        try {
+            ExternalIdentity.checkNoMembers(user, snapshot.getRoles());
+        } catch (NyalaException e) {
+            throw new NyalaException(SqlState.INVALID_PASSWORD, e.getMessage(), e);
+        }
         expectedMemberships.forEach((group, isMember) -> {
             if (user.memberOfIds().contains(group.id()) != isMember) {
                 String groupName = SqlQuoting.quoteIdentifier(group.name());
@@ -105,13 +118,12 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
     private Role createUser(String userName, boolean hasMappedGroup) {
         if (!hasMappedGroup) {
             throw new NyalaException(
-                            SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                            "user \"" + userName + "\" is in no group that is mapped to a role")
-                    .withHint("A superuser maps one with ALTER ROLE ... SET external_groups.");
+                    SqlState.INVALID_PASSWORD,
+                    "user \"" + userName + "\" is in no group that is mapped to a role by external_groups");
         } else if (Role.isReservedName(userName)
                 || userName.getBytes(StandardCharsets.UTF_8).length > ParserLimits.MAX_IDENTIFIER_BYTES) {
             throw new NyalaException(
-                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+                    SqlState.INVALID_PASSWORD,
                     "role name \"%s\" is reserved or longer than %d bytes"
                             .formatted(userName, ParserLimits.MAX_IDENTIFIER_BYTES));
         }

@@ -13,6 +13,7 @@ import java.util.Optional;
  */
 public record VisibleQueries(QueryHistory history, int roleId, String userName) {
     public static final int ALL_ROLES = -1;
+    public static final int NO_ROLE = -2;
 
     /** Blocks until the workers have answered. */
     public List<QueryInfo> listQueries() {

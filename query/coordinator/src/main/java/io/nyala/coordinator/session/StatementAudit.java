@@ -8,8 +8,10 @@ import io.nyala.coordinator.transaction.PendingChanges;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.SourceToken;
+import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.history.QueryHistory;
@@ -52,7 +54,8 @@ final class StatementAudit {
         for (int index = firstIndex; index < pending.getChanges().size(); index++) {
             Change change = pending.getChanges().get(index);
             // Any statement may write the rows that an earlier INSERT has buffered.
-            if (!pending.isPermanentChange(index) || change instanceof Change.AddFiles) {
+            if (!pending.isPermanentChange(index)
+                    || (change instanceof Change.AddFiles && !importsFiles(statement.statement()))) {
                 continue;
             }
             recordChange(change, index, () -> removeSecrets(statement), before, after);
@@ -91,10 +94,24 @@ final class StatementAudit {
         }
         AuditRecord.Builder record = changeRecord;
         Stream.of(before, after)
-                .flatMap(snapshot -> findName(snapshot, ChangeTargets.getObjectId(change)).stream())
+                .flatMap(snapshot ->
+                        streamObjectIds(change, snapshot).flatMap(objectId -> findName(snapshot, objectId).stream()))
                 .filter(name -> record.getObjectNamesCount() < MAX_OBJECT_COUNT
                         && !record.getObjectNamesList().contains(name))
                 .forEach(record::addObjectNames);
+    }
+
+    /** Returns the target of change, the table of a policy, index or rollup, and both roles of a membership. */
+    private static Stream<Integer> streamObjectIds(Change change, MetadataSnapshot snapshot) {
+        int objectId = ChangeTargets.getObjectId(change);
+        return change instanceof Change.SetMembership membership
+                ? Stream.of(objectId, membership.groupId())
+                : Stream.concat(
+                        Stream.of(objectId),
+                        snapshot.getObjects().findObject(objectId).stream()
+                                .map(CatalogObject::parentId)
+                                .filter(parentId ->
+                                        snapshot.findRelation(parentId).isPresent()));
     }
 
     private static boolean definesTable(Change change) {
@@ -118,6 +135,11 @@ final class StatementAudit {
                 .setText(QueryHistory.truncateText(text));
     }
 
+    private static boolean importsFiles(Statement statement) {
+        return statement instanceof Statement.Alter alter
+                && alter.actions().stream().anyMatch(AlterAction.ImportFiles.class::isInstance);
+    }
+
     private static boolean writesRows(Statement statement) {
         return switch (statement) {
             case Statement.Explain explain -> writesRows(explain.statement());
@@ -126,10 +148,14 @@ final class StatementAudit {
         };
     }
 
-    /** Returns the text without passwords, and without comments, which could push its meaning beyond the length limit. */
-    private static String removeSecrets(ParsedStatement statement) {
-        boolean canHavePassword = statement.statement() instanceof Statement.CreateRole
+    static boolean canHavePassword(ParsedStatement statement) {
+        return statement.statement() instanceof Statement.CreateRole
                 || statement.statement() instanceof Statement.AlterRole;
+    }
+
+    /** Returns the text without passwords, and without comments, which could push its meaning beyond the length limit. */
+    static String removeSecrets(ParsedStatement statement) {
+        boolean canHavePassword = canHavePassword(statement);
         StringBuilder result = new StringBuilder();
         SourceToken previous = null;
         for (SourceToken token : SourceToken.listTokens(statement.text())) {

@@ -229,12 +229,6 @@ public final class StatementPortal implements Portal {
 
     /** Returns the text for the query history, which must hold no password. */
     private static String redactText(ParsedStatement parsed) {
-        return switch (parsed.statement()) {
-            case Statement.CreateRole role
-            when role.options().password() != null -> "CREATE ROLE " + role.name() + " PASSWORD <redacted>";
-            case Statement.AlterRole role
-            when role.options().password() != null -> "ALTER ROLE " + role.name() + " PASSWORD <redacted>";
-            default -> parsed.text();
-        };
+        return StatementAudit.canHavePassword(parsed) ? StatementAudit.removeSecrets(parsed) : parsed.text();
     }
 }

@@ -149,7 +149,9 @@ public final class StatementScopes {
         return createScope(current.committedSnapshot(), current.catalog().withRole(roleId));
     }
 
-    private SnapshotScope createScope(MetadataSnapshot committedSnapshot, CatalogView catalog) {
+    private SnapshotScope createScope(MetadataSnapshot committedSnapshot, CatalogView pinnedCatalog) {
+        RevocationCheck revocations = createRevocationCheck(committedSnapshot);
+        CatalogView catalog = pinnedCatalog.withRevocations(revocations);
         EvaluationContext evaluationContext = new EvaluationContext(
                 session.getSettings().getZone(),
                 session.getTransaction().getStartMicros(),
@@ -166,7 +168,7 @@ public final class StatementScopes {
                 statement.getParameters(),
                 allocator,
                 prepared == null ? null : prepared.findPreparationContext(session, evaluationContext),
-                createRevocationCheck(committedSnapshot),
+                revocations,
                 timeMicros -> session.getTransaction().findVersion(catalog.getSnapshot(), timeMicros),
                 volatileValues));
         return new SnapshotScope(committedSnapshot, catalog, evaluationContext, allocator, analyzer);

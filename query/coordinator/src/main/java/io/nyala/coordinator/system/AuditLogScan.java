@@ -15,7 +15,7 @@ final class AuditLogScan {
     private AuditLogScan() {}
 
     static PlanNode createPlan(CatalogView catalog, PlanNode.VirtualScan scan, ColumnAllocator allocator) {
-        if (!catalog.hasRole(Role.MONITOR.id())) {
+        if (!catalog.getViewers().haveRole(Role.MONITOR.id())) {
             throw new NyalaException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for table audit_log")
                     .withHint("Superusers and members of pg_monitor may read it.");
         }

@@ -104,10 +104,11 @@ public record CatalogRelation(
     long getVisibleSizeBytes(CatalogView catalog) {
         List<Integer> columnIds = columns.stream().map(Column::id).toList();
         return stored instanceof TableMetadata table
-                        && !ColumnGrant.canReadAllValues(
-                                catalog.getSnapshot(), catalog.getRole().id(), table, columnIds)
+                        && !catalog.getViewers()
+                                .allMatch(roleId ->
+                                        ColumnGrant.canReadAllValues(catalog.getSnapshot(), roleId, table, columnIds))
                         && HiddenRows.hasRestrictedWriter(catalog.getSnapshot(), table)
-                        && !catalog.hasRole(Role.MONITOR.id())
+                        && !catalog.getViewers().haveRole(Role.MONITOR.id())
                 ? getStatistics().rowCount() * columns.size() * Long.BYTES
                 : getStatistics().sizeBytes();
     }

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.system;
 
+import io.nyala.analyzer.context.RevocationCheck;
 import io.nyala.analyzer.context.VirtualTableLookup;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -35,7 +36,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +54,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     private final List<String> searchPath;
     private final Environment environment;
     private final boolean canChangeSettings;
+    private final Viewers viewers;
 
     /** What system tables and catalog functions read besides the snapshot. */
     public record Environment(
@@ -85,6 +86,31 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
         role = roleName.equals(Setting.ROLE.getDefaultValue()) ? sessionRole : getRole(roleName);
         checkMembership(sessionRole, role);
         searchPath = environment.settings().getSearchPath(role.name());
+        viewers = new Viewers(snapshot, role, List.of(), RevocationCheck.NONE);
+    }
+
+    private CatalogView(CatalogView base, List<Integer> viewOwnerIds, RevocationCheck revocations) {
+        snapshot = base.snapshot;
+        sessionRole = base.sessionRole;
+        role = base.role;
+        searchPath = base.searchPath;
+        environment = base.environment;
+        canChangeSettings = base.canChangeSettings;
+        viewers = new Viewers(snapshot, role, viewOwnerIds, revocations);
+    }
+
+    /** Returns a catalog whose checks also apply the revocations that are newer than its snapshot. */
+    public CatalogView withRevocations(RevocationCheck revocations) {
+        return new CatalogView(this, viewers.ownerIds(), revocations);
+    }
+
+    @Override
+    public CatalogView withViewOwners(List<Integer> ownerIds) {
+        return new CatalogView(this, ownerIds, viewers.revocations());
+    }
+
+    Viewers getViewers() {
+        return viewers;
     }
 
     /** Returns the catalog of a session that has logged in as roleId. That role's expressions cannot change this session's settings. */
@@ -281,10 +307,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     public boolean hasAnyPrivilege(Relation relation) {
-        return role.superuser()
-                || RELATION_PRIVILEGES.stream()
-                        .anyMatch(privilege ->
-                                ColumnGrant.hasAnyColumnPrivilege(snapshot, role.id(), relation, privilege));
+        return viewers.haveAnyPrivilege(relation);
     }
 
     public boolean isRestrictedByPolicies(Relation relation) {
@@ -312,6 +335,7 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
                                         .containsAll(
                                                 columns.stream().map(Column::id).toList())),
                 "permission denied for " + getKindName(relation) + " " + relation.getName());
+        viewers.revocations().checkWritable(role.id(), relation);
     }
 
     public void checkOwner(Relation relation) {
@@ -363,10 +387,8 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
     }
 
     VisibleQueries getVisibleQueries() {
-        return new VisibleQueries(
-                environment.history(),
-                role.superuser() ? VisibleQueries.ALL_ROLES : sessionRole.id(),
-                sessionRole.name());
+        int roleId = viewers.getStatementRoleId(sessionRole.id());
+        return new VisibleQueries(environment.history(), roleId, getRoleName(roleId));
     }
 
     /** Returns the search path with the temporary schema and pg_catalog in front, unless they are listed. */
@@ -432,24 +454,13 @@ public final class CatalogView implements VirtualTableLookup, SessionFunctions {
                 .isPresent();
     }
 
-    /** Whether information_schema and the system schema list relation to this role. */
+    /** Whether information_schema and the system schema list relation. */
     boolean isListed(CatalogRelation relation) {
         return relation.stored() == null || hasAnyPrivilege(relation.stored());
     }
 
-    /** Returns the columns of a listed relation on which the role has a privilege. */
     Stream<CatalogRelation.Attribute> streamListedAttributes(CatalogRelation relation) {
-        Relation stored = relation.stored();
-        if (stored == null
-                || RELATION_PRIVILEGES.stream()
-                        .anyMatch(privilege -> snapshot.hasPrivilege(role.id(), stored.getId(), privilege))) {
-            return relation.streamAttributes();
-        }
-        Set<Integer> columnIds = RELATION_PRIVILEGES.stream()
-                .flatMap(privilege -> ColumnGrant.findGrantedColumnIds(snapshot, role.id(), stored, privilege).stream())
-                .collect(Collectors.toSet());
-        return relation.streamAttributes()
-                .filter(attribute -> columnIds.contains(attribute.column().id()));
+        return viewers.streamListedAttributes(relation);
     }
 
     private Optional<CatalogRelation> findInSchema(String schemaName, String name) {

@@ -6,7 +6,6 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
@@ -94,16 +93,18 @@ final class ClusterTables {
         return SystemTable.ofSmall("disks", catalog -> catalog.getEnvironment().fileStore().listDisks().stream())
                 .markBlocking()
                 .addColumns("node_name text", DiskStatus::getWorkerName)
-                .addLookups("path text", (catalog, disk) -> catalog.getRole().superuser() ? disk.getPath() : null)
+                .addLookups(
+                        "path text", (catalog, disk) -> catalog.getViewers().areSuperusers() ? disk.getPath() : null)
                 .addColumns("state text", DiskStatus::getState)
                 .addColumns("total_bytes int8", DiskStatus::getTotalBytes)
                 .addLookups(
                         "free_bytes int8",
-                        (catalog, disk) -> catalog.hasRole(Role.MONITOR.id()) ? disk.getFreeBytes() : null)
+                        (catalog, disk) ->
+                                catalog.getViewers().haveRole(Role.MONITOR.id()) ? disk.getFreeBytes() : null)
                 .addColumns("replica_count int8", DiskStatus::getReplicaCount)
                 .addLookups(
                         "error text",
-                        (catalog, disk) -> catalog.getRole().superuser()
+                        (catalog, disk) -> catalog.getViewers().areSuperusers()
                                         && !disk.getError().isEmpty()
                                 ? disk.getError()
                                 : null);
@@ -211,7 +212,7 @@ final class ClusterTables {
     /** A restore needs its backup until these files are fetched too. They have no table, so only a superuser sees them. */
     private static Stream<TableFile> streamRetiredFilesOfBackup(CatalogView catalog) {
         MetadataSnapshot snapshot = catalog.getSnapshot();
-        if (!catalog.getRole().superuser()
+        if (!catalog.getViewers().areSuperusers()
                 || snapshot.getReplicaSets().stream().noneMatch(RestoredState::needsBackup)) {
             return Stream.empty();
         }
@@ -249,13 +250,10 @@ final class ClusterTables {
 
     private static Stream<TableMetadata> streamTablesAndLogs(CatalogView catalog, ScanRestrictions restrictions) {
         MetadataSnapshot snapshot = catalog.getSnapshot();
-        int roleId = catalog.getRole().id();
         return snapshot.getTables()
                 .filter(table -> restrictions.getTest("table_name").test(table.getName())
                         && restrictions.getTest("schema_name").test(snapshot.getSchemaName(table)))
-                .filter(table -> snapshot.hasPrivilege(roleId, table.getId(), Privilege.SELECT)
-                        && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE)
-                        && !catalog.isRestrictedByPolicies(table));
+                .filter(catalog.getViewers()::canReadAllRows);
     }
 
     private static String formatPartition(CatalogView catalog, TableMetadata table, List<Object> values) {

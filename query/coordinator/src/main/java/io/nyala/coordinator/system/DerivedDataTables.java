@@ -5,7 +5,6 @@ import io.nyala.coordinator.derived.AutomaticRollups;
 import io.nyala.coordinator.derived.RollupCatalog;
 import io.nyala.coordinator.derived.RollupQuery;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
@@ -34,7 +33,7 @@ final class DerivedDataTables {
 
         /** An automatic rollup can have constants from the queries of other roles. */
         boolean isPublicTo(CatalogView catalog) {
-            return !isAutomatic() || catalog.getRole().superuser();
+            return !isAutomatic() || catalog.getViewers().areSuperusers();
         }
     }
 
@@ -108,11 +107,8 @@ final class DerivedDataTables {
     }
 
     private static boolean mayReadAllRows(CatalogView catalog, int tableId) {
-        MetadataSnapshot snapshot = catalog.getSnapshot();
-        var table = snapshot.findTable(tableId).orElseThrow();
-        return snapshot.hasPrivilege(catalog.getRole().id(), tableId, Privilege.SELECT)
-                && snapshot.hasPrivilege(catalog.getRole().id(), table.getSchemaId(), Privilege.USAGE)
-                && !catalog.isRestrictedByPolicies(table);
+        return catalog.getViewers()
+                .canReadAllRows(catalog.getSnapshot().findTable(tableId).orElseThrow());
     }
 
     private static @Nullable Double divideCounts(long dividend, long divisor) {

@@ -56,10 +56,9 @@ final class InformationSchemaTables {
         return SystemTable.ofSmall(
                         "schemata",
                         catalog -> catalog.streamSchemas()
-                                .filter(schema -> SystemSchema.findByName(schema.name())
-                                                .isPresent()
-                                        || catalog.getSnapshot()
-                                                .hasPrivilege(catalog.getRole().id(), schema.id(), Privilege.USAGE)))
+                                .filter(schema ->
+                                        SystemSchema.findByName(schema.name()).isPresent()
+                                                || catalog.getViewers().havePrivilege(schema.id(), Privilege.USAGE)))
                 .addConstants("catalog_name name", CatalogView.DATABASE_NAME)
                 .addColumns("schema_name name", Schema::name)
                 .addLookups("schema_owner name", (catalog, schema) -> catalog.getRoleName(schema.ownerId()))

@@ -22,7 +22,7 @@ final class MaintenanceTable {
                 .addColumns("seconds_left int8", MaintenanceTable::estimateSecondsLeft)
                 .addLookups(
                         "error text",
-                        (catalog, task) -> catalog.getRole().superuser()
+                        (catalog, task) -> catalog.getViewers().areSuperusers()
                                         && !task.getError().isEmpty()
                                 ? task.getError()
                                 : null);

@@ -1,11 +1,11 @@
 package io.nyala.coordinator.system;
 
 import io.nyala.analyzer.query.TableScans;
+import io.nyala.coordinator.security.VisibleQueries;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
-import io.nyala.metadata.access.Role;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
@@ -55,12 +55,11 @@ final class QueryHistoryScan {
                     table.getColumns().get(index).name(),
                     rows.getOutputColumns().get(index));
         }
-        boolean isSuperuser = catalog.getRole().superuser();
-        if (!catalog.hasRole(Role.MONITOR.id())) {
-            rows = new PlanNode.Filter(
-                    rows,
-                    createEquality(
-                            columnsByName, "role_id", catalog.getSessionRole().id()));
+        boolean isSuperuser = catalog.getViewers().areSuperusers();
+        int roleId =
+                catalog.getViewers().getHistoryRoleId(catalog.getSessionRole().id());
+        if (roleId != VisibleQueries.ALL_ROLES) {
+            rows = new PlanNode.Filter(rows, createEquality(columnsByName, "role_id", roleId));
         }
         List<Expression> values = new ArrayList<>();
         for (Column output : emptyScan.outputs()) {

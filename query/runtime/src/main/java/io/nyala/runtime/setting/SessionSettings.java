@@ -131,6 +131,8 @@ public final class SessionSettings {
     /** @param text null for the value that the session started with */
     public synchronized void setValue(Setting setting, @Nullable String text, boolean isLocal) {
         if (text == null && setting == Setting.SESSION_AUTHORIZATION) {
+            // As in PostgreSQL, this also ends SET ROLE, whatever role the session started with.
+            setValue(Setting.ROLE, Setting.ROLE.getDefaultValue(), isLocal);
             return;
         }
         boolean isTransactionMode =

@@ -161,7 +161,8 @@ public enum Setting {
     BYTEA_OUTPUT("bytea_output", "hex", ofFixedValue("hex", "hex"), "Accepts its default only."),
     STANDARD_CONFORMING_STRINGS(
             "standard_conforming_strings", "on", ofFixedValue("on", "on|true|1"), "Accepts its default only."),
-    SESSION_AUTHORIZATION("session_authorization", "", READ_ONLY, "The session's user. Read-only."),
+    SESSION_AUTHORIZATION(
+            "session_authorization", "", READ_ONLY, "The session's user. Read-only; resetting it ends SET ROLE."),
     IS_SUPERUSER("is_superuser", "off", READ_ONLY, "Whether the session's user was a superuser at login. Read-only."),
     SERVER_VERSION(
             "server_version",

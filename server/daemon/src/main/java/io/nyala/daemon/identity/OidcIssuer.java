@@ -1,14 +1,12 @@
 package io.nyala.daemon.identity;
 
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
 import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
@@ -129,8 +127,12 @@ final class OidcIssuer implements IdentityProvider {
         algorithms.addAll(JWSAlgorithm.Family.EC);
         DefaultJWTProcessor<SecurityContext> created = new DefaultJWTProcessor<>();
         created.setJWSKeySelector(new JWSVerificationKeySelector<>(algorithms, discoverKeys()));
-        created.setJWSTypeVerifier(
-                new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+        // The library's message would put the client's text into the audit log.
+        created.setJWSTypeVerifier((type, _) -> {
+            if (type != null && !type.getType().matches("(?i)(application/)?(at\\+)?jwt")) {
+                throw new BadJOSEException("the type of the token is neither JWT nor at+jwt");
+            }
+        });
         created.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(
                 audience, new JWTClaimsSet.Builder().issuer(issuer.toString()).build(), Set.of("exp")));
         processor = created;

@@ -142,7 +142,7 @@ class QueryHistoryTest {
             assertThat(query(kim, sql)).hasSize(1);
             assertFails(kim, "TRUNCATE system.query_history", "42501");
             assertThat(query(admin, "SELECT text FROM system.query_history WHERE text LIKE 'CREATE ROLE kim%'"))
-                    .containsExactly("CREATE ROLE kim PASSWORD <redacted>");
+                    .containsExactly("CREATE ROLE kim LOGIN PASSWORD <redacted>");
         }
     }
 

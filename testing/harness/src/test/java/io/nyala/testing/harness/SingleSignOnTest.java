@@ -3,6 +3,7 @@ package io.nyala.testing.harness;
 import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.PlainJWT;
@@ -105,7 +106,7 @@ class SingleSignOnTest {
     @Test
     void directoryGroupsDecideTheMappedMemberships() throws Exception {
         addUser("kim");
-        assertRefused("kim", "password-of-kim", "28000");
+        assertRefused("kim", "password-of-kim", "28P01");
         changeGroup("add", "kim");
         try (Connection kim = logIn("kim", "password-of-kim")) {
             assertThat(executeSql(kim, "SELECT current_user FROM shipments")).containsExactly(List.of("kim"));
@@ -205,7 +206,8 @@ class SingleSignOnTest {
             executeSql(desk, "GRANT bob TO desk");
             executeSql(administrator, "COMMIT");
             String token = issuer.signToken(issuer.createClaims("bob", "analysts"));
-            assertThatThrownBy(() -> logIn("bob", token)).hasMessageContaining("member \"desk\"");
+            assertRefused("bob", token, "28P01");
+            waitForAuditDetail("member \"desk\"");
 
             executeSql(administrator, "REVOKE bob FROM desk");
             logIn("bob", token).close();
@@ -228,8 +230,39 @@ class SingleSignOnTest {
     }
 
     @Test
+    void externalUserIsNoMappedRole() throws Exception {
+        logIn("boss", issuer.signToken(issuer.createClaims("boss", "analysts"))).close();
+        assertThatThrownBy(() -> cluster.executeSql(0, "ALTER ROLE boss SET external_groups = 'assistants'"))
+                .hasFieldOrPropertyWithValue("SQLState", "0LP01");
+        cluster.executeSql(0, "CREATE USER mapped; ALTER ROLE mapped SET external_groups = 'assistants'");
+        assertThatThrownBy(() -> cluster.executeSql(0, "ALTER ROLE mapped SET authentication = external"))
+                .hasFieldOrPropertyWithValue("SQLState", "0LP01");
+    }
+
+    @Test
+    void refusalDoesNotShowWhetherThePasswordWasRight() throws Exception {
+        addUser("outsider");
+        String expectedMessage =
+                catchThrowable(() -> logIn("outsider", "wrong")).getMessage();
+        assertThatThrownBy(() -> logIn("outsider", "password-of-outsider")).hasMessage(expectedMessage);
+        waitForAuditDetail("\"outsider\" is in no group");
+    }
+
+    @Test
+    void typeOfATokenMayBeAFullMediaType() throws Exception {
+        for (String type : List.of("JWT", "at+jwt", "application/jwt", "application/at+jwt")) {
+            logIn("typed", issuer.signToken(issuer.createClaims("typed", "analysts"), type))
+                    .close();
+        }
+        assertRefused("typed", issuer.signToken(issuer.createClaims("typed", "analysts"), "planted\0text"), "28P01");
+        waitForAuditDetail("the type of the token");
+        assertThat(cluster.executeSql(0, "SELECT FROM system.audit_log WHERE detail ~ 'planted'"))
+                .isEmpty();
+    }
+
+    @Test
     void groupOfOneProviderGivesNoRoleOfTheOther() throws Exception {
-        assertRefused("dn1", issuer.signToken(issuer.createClaims("dn1", "CN=Analysts, DC=freight")), "28000");
+        assertRefused("dn1", issuer.signToken(issuer.createClaims("dn1", "CN=Analysts, DC=freight")), "28P01");
         cluster.executeSql(
                 0, "CREATE ROLE claimed; ALTER ROLE claimed SET external_groups = 'oidc:" + ANALYSTS_DN + "'");
         addUser("dn2");
@@ -303,7 +336,7 @@ class SingleSignOnTest {
         cluster.executeSql(0, "ALTER ROLE web NOLOGIN");
         assertThat(web.post("page", "page=queries", cookies.getFirst()).statusCode())
                 .isEqualTo(401);
-        assertRefused("web", "password-of-web", "28000");
+        assertRefused("web", "password-of-web", "28P01");
     }
 
     @Test
@@ -350,6 +383,13 @@ class SingleSignOnTest {
         cluster.startNodes("worker-2");
         assertRefused("late", token, "57P03");
         assertThat(cluster.executeSql(1, "TABLE shipments")).hasSize(1);
+    }
+
+    private static void waitForAuditDetail(String text) {
+        Await.waitUntil(
+                "the audit log has " + text,
+                () -> !cluster.executeSql(0, "SELECT FROM system.audit_log WHERE strpos(detail, '" + text + "') > 0")
+                        .isEmpty());
     }
 
     private static void addUser(String userName) throws Exception {

@@ -1,6 +1,7 @@
 package io.nyala.testing.harness;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.RSASSASigner;
@@ -40,9 +41,19 @@ final class TokenIssuer implements AutoCloseable {
     }
 
     static String signToken(JWTClaimsSet.Builder claims, RSAKey signingKey) throws JOSEException {
+        return signToken(claims, signingKey, null);
+    }
+
+    String signToken(JWTClaimsSet.Builder claims, String type) throws JOSEException {
+        return signToken(claims, key, new JOSEObjectType(type));
+    }
+
+    private static String signToken(JWTClaimsSet.Builder claims, RSAKey signingKey, JOSEObjectType type)
+            throws JOSEException {
         SignedJWT token = new SignedJWT(
                 new JWSHeader.Builder(JWSAlgorithm.RS256)
                         .keyID(signingKey.getKeyID())
+                        .type(type)
                         .build(),
                 claims.build());
         token.sign(new RSASSASigner(signingKey));

@@ -101,6 +101,7 @@ public final class RoleStatements {
             catalog.getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, name);
             ExternalIdentity identity = ExternalIdentity.readFrom(role)
                     .withSetting(name, SettingStatements.joinValues(name, alter.values()));
+            identity.checkNotMappedUser(role);
             if (identity.isExternalUser()) {
                 ExternalIdentity.checkNoMembers(role, catalog.getSnapshot().getRoles());
                 checkNotAdministrator(role);
