@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Open bugs of backups, of the system logs and of repair. */
+/** Bugs of backups, of the system logs and of repair. Those with KnownBug are open. */
 @Timeout(300)
 class KnownOperatorBugsTest {
     /** The position of the format version in a pack, after the magic number. */
@@ -76,7 +76,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "security-841", failure = "the logins during the disk error")
     void auditRecordsOutlastAnErrorOfTheirDisk() throws Exception {
         Path spoolDirectory = cluster.nodes().getDataDirectory("worker-3").resolve("system-logs/audit_log");
         String loginQuery =
@@ -104,7 +103,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-843", failure = "the archive of a later release")
     void keepSparesTheBackupOfALaterRelease() throws Exception {
         backups.createBackup(cluster).checkSuccess();
         Path archive = backups.directory().resolve("metadata/1");
