@@ -16,4 +16,4 @@ these clauses would break stored views. The arguments of `EXPLAIN EXECUTE` are s
 
 **Cost.** A statement with such a call is planned twice. `CREATE VIEW` no longer reports a negative `LIMIT` that comes from a setting.
 
-**Test.** `DefinitionEffectTest`, which takes each folded clause through each listing and each statement that does not execute. No test pauses the fence.
+**Test.** `DefinitionEffectTest`, which takes each folded clause through each listing and each statement that does not execute. `VolatileValuesTest` covers the speculation; no test delays a real fence.

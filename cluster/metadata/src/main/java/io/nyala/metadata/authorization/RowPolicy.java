@@ -9,8 +9,11 @@ import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewDefinition.Dependency;
+import io.nyala.metadata.relation.ViewMetadata;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -70,6 +73,11 @@ public record RowPolicy(
                                 .allMatch(columnId ->
                                         relation.findColumn(columnId).isPresent()))
                         .isEmpty());
+    }
+
+    /** Returns condition, one of this policy of table, as a view of the table's owner. */
+    public ViewMetadata toView(Relation table, ViewDefinition condition) {
+        return new ViewMetadata(new RelationHeader(id, table.getSchemaId(), name, table.getOwnerId()), condition);
     }
 
     public RowPolicy withRoleIds(List<Integer> newRoleIds) {

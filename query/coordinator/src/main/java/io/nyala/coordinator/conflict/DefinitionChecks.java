@@ -85,7 +85,13 @@ final class DefinitionChecks {
                 addDependents(Aspect.READING_POLICIES, targetId);
             }
             case Change.RenameColumn rename -> addColumn(targetId, rename.columnId());
-            case Change.AlterColumnType alter -> addColumn(targetId, alter.columnId());
+            case Change.AlterColumnType alter -> {
+                addColumn(targetId, alter.columnId());
+                addDependents(Aspect.READING_POLICIES, targetId);
+                if (base.hasFeature(Feature.ROW_POLICIES)) {
+                    keys.add(DefinitionKey.ofChildObjects(ObjectKind.POLICY, targetId));
+                }
+            }
             case Change.DropNotNull drop -> addColumn(targetId, drop.columnId());
             case Change.RenameRelation rename -> addObject(rename.newSchemaId());
             case Change.CreateObject create -> addParent(create.object());

@@ -4,10 +4,8 @@ import io.nyala.analyzer.PrintedText;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.RowPolicy;
-import io.nyala.metadata.relation.RelationHeader;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
-import io.nyala.metadata.relation.ViewMetadata;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +74,9 @@ final class PgPolicyTables {
             return null;
         }
         TableMetadata table = getTable(catalog, policy);
-        ViewMetadata view = new ViewMetadata(
-                new RelationHeader(policy.id(), table.getSchemaId(), policy.name(), table.getOwnerId()), condition);
-        PrintedText printed = CatalogRelation.createPrinter(catalog, view).formatCondition();
+
+        PrintedText printed = CatalogRelation.createPrinter(catalog, policy.toView(table, condition))
+                .formatCondition();
         if (policy.hasMissingDependency(catalog.getSnapshot())) {
             // The name of a missing column may have resolved to another one.
             printed = new PrintedText(printed.text(), "it uses a relation or column that has been dropped");

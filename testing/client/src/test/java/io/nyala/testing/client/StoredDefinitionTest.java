@@ -75,6 +75,7 @@ class StoredDefinitionTest extends ClientTestBase {
                 "CREATE FUNCTION %1$s_lib.get_tax(kg int) RETURNS bigint RETURN 0",
                 "DROP MATERIALIZED VIEW m; ALTER TABLE %1$s_lib.members RENAME rate TO tax; UNDROP TABLE m",
                 "DROP VIEW v; ALTER TABLE shipments ALTER kg TYPE bigint",
+                "DROP VIEW v; ALTER TABLE shipments ALTER id TYPE double precision, ALTER region TYPE varchar",
                 DROP_VIEWS
                         + "DROP TABLE %1$s_lib.members, shipments; UNDROP TABLE shipments; UNDROP TABLE %1$s_lib.members; UNDROP TABLE m",
                 "DROP TABLE %1$s_lib.members, shipments CASCADE; UNDROP TABLE %1$s_lib.members; UNDROP TABLE shipments; UNDROP TABLE m",
@@ -107,6 +108,9 @@ class StoredDefinitionTest extends ClientTestBase {
             SELECT 1 | DROP FUNCTION %1$s_lib.get_tax | 2BP01 | function "get_gross(bigint)"
             SELECT 1 | DROP VIEW %1$s_lib.blocked | 2BP01 | policy "unblocked"
             DROP VIEW v; DROP MATERIALIZED VIEW m | ALTER TABLE %1$s_lib.members DROP area | 2BP01 | policy "own_area"
+            DROP VIEW v | ALTER TABLE shipments ALTER kg TYPE numeric(12,2) | 0A000 | policy "light"
+            DROP VIEW v; CREATE POLICY p ON shipments USING (id / 2 <> 1) | ALTER TABLE shipments ALTER id TYPE numeric(12,2) | 0A000 | policy "p"
+            DROP VIEW v; DROP MATERIALIZED VIEW m; CREATE POLICY p ON shipments USING ('1.25' IN (SELECT rate::text FROM %1$s_lib.members)) | ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | 0A000 | policy "p"
             DROP VIEW v | ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | 0A000 | view m
             DROP VIEW v; DROP MATERIALIZED VIEW m; ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | UNDROP TABLE m | 0A000 | column "rate" of materialized view "m"
             DROP MATERIALIZED VIEW m; DROP VIEW v; ALTER TABLE %1$s_lib.members DROP rate | UNDROP TABLE m | 42P01 | materialized view "m"
@@ -187,6 +191,9 @@ class StoredDefinitionTest extends ClientTestBase {
             CREATE POLICY p ON shipments USING (id IN (SELECT id FROM %1$s_moved.allowed)) | ALTER TABLE %1$s_moved.allowed DROP id CASCADE
             ALTER POLICY light ON shipments USING (id IN (SELECT id FROM %1$s_moved.allowed)) | DROP SCHEMA %1$s_moved CASCADE
             CREATE POLICY p ON shipments USING (id IN (TABLE allowed_ids)) | DROP TABLE %1$s_moved.allowed CASCADE
+            CREATE POLICY p ON %1$s_moved.allowed USING (kg / 2 <> 1) | ALTER TABLE %1$s_moved.allowed ALTER kg TYPE numeric(12,2)
+            CREATE POLICY p ON shipments USING (id IN (SELECT kg / 2 FROM %1$s_moved.allowed)) | ALTER TABLE %1$s_moved.allowed ALTER kg TYPE numeric(12,2)
+            CREATE INDEX by_id ON %1$s_moved.allowed (id) | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
             CREATE INDEX same ON shipments (kg) | CREATE INDEX same ON m (area)
             CREATE INDEX allowed_kg ON shipments (kg) | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
             """)

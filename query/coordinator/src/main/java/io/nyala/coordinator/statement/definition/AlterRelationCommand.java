@@ -108,8 +108,11 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                 context.addChange(new Change.RenameColumn(
                         id, Definitions.getColumn(relation, rename.name()).id(), rename.newName()));
             case AlterAction.SetColumnType set ->
-                context.addChange(new Change.AlterColumnType(
-                        id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type())));
+                PolicyTypes.addCheckedChanges(
+                        context,
+                        List.of(new Change.AlterColumnType(
+                                id, getColumnId(relation, set.name()), Analyzer.resolveType(set.type()))),
+                        context::addChanges);
             case AlterAction.SetNotNull set
             when set.isNotNull() ->
                 throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "SET NOT NULL is not supported");

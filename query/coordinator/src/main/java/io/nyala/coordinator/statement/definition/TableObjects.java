@@ -37,6 +37,8 @@ final class TableObjects {
     /** Throws if tableId has entered its schema with a rollup or index whose name is taken there. */
     static void checkNames(StatementContext context, int tableId) {
         MetadataSnapshot snapshot = context.getScope().getSnapshot();
+        // Not the rollups, since the cluster adds automatic ones at any time.
+        verifyKey(context, DefinitionKey.ofChildObjects(ObjectKind.INDEX, tableId));
         for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
             if (object.kind() == ObjectKind.ROLLUP || object.kind() == ObjectKind.INDEX) {
                 TableMetadata table = getTable(snapshot, object);
@@ -54,13 +56,18 @@ final class TableObjects {
     }
 
     private static void verifyName(StatementContext context, CatalogObject object, int schemaId) {
+        verifyKey(
+                context,
+                new DefinitionKey(
+                        DefinitionKey.Aspect.TABLE_OBJECT_NAME,
+                        schemaId,
+                        object.kind().getTag(),
+                        object.name()));
+    }
+
+    private static void verifyKey(StatementContext context, DefinitionKey key) {
         MetadataSnapshot committedSnapshot = context.getScope().committedSnapshot();
         if (committedSnapshot.hasFeature(Feature.DEPENDENT_KEYS)) {
-            DefinitionKey key = new DefinitionKey(
-                    DefinitionKey.Aspect.TABLE_OBJECT_NAME,
-                    schemaId,
-                    object.kind().getTag(),
-                    object.name());
             context.getTransaction().getPendingChanges().verifyKeys(committedSnapshot, List.of(key));
         }
     }

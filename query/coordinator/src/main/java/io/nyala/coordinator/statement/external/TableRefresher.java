@@ -5,6 +5,7 @@ import io.nyala.coordinator.copy.LoadWarnings;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.definition.Definitions;
+import io.nyala.coordinator.statement.definition.PolicyTypes;
 import io.nyala.external.iceberg.IcebergCatalogs;
 import io.nyala.external.iceberg.IcebergSource;
 import io.nyala.external.table.AddedFile;
@@ -95,7 +96,7 @@ final class TableRefresher implements AutoCloseable {
         List<Change> changes = ColumnChanges.listChanges(
                 table, runCancellable(() -> source.describeShape(table)).columns());
         if (!changes.isEmpty()) {
-            context.addRefreshChanges(changes);
+            PolicyTypes.addCheckedChanges(context, changes, context::addRefreshChanges);
         }
         return !changes.isEmpty();
     }
