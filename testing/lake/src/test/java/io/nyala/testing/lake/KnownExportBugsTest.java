@@ -1,0 +1,130 @@
+package io.nyala.testing.lake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs of exports and of the external tables that read them, on one worker. */
+class KnownExportBugsTest extends S3TestBase {
+    private static final int MAX_DOWNLOAD_COUNT = 64;
+    private static final int MAX_HEDGE_COUNT = 16;
+
+    @BeforeAll
+    static void startServers() throws IOException {
+        startServers(1, "1g");
+    }
+
+    @Test
+    @KnownBug(id = "lake-820", failure = "the join of the exports")
+    void charPartitionKeyIsExportedLikeOtherCharColumns() throws SQLException {
+        execute("""
+                CREATE TABLE shipments (id int, carrier char(4)) PARTITIONED BY (carrier);
+                INSERT INTO shipments VALUES (1, 'UPS'), (2, 'FDEG');
+                CREATE TABLE carriers AS SELECT carrier FROM shipments""");
+        createExternalCopy("shipments", "parquet", "");
+        createExternalCopy("carriers", "parquet", "");
+        assertThat(queryRows("SELECT id FROM external_shipments JOIN external_carriers USING (carrier)"))
+                .as("the join of the exports")
+                .containsExactlyInAnyOrder("1", "2");
+    }
+
+    @Test
+    @KnownBug(id = "lake-821", failure = "the struct without its excluded field")
+    void icebergTableOmitsExcludedField() throws SQLException {
+        execute("""
+                CREATE TABLE drivers (contact struct(city text, phone text));
+                INSERT INTO drivers VALUES (ROW('Oslo', '555'))""");
+        createExternalCopy("drivers", "iceberg", "WITH (exclude_columns = 'contact.phone')");
+        assertThat(queryRows("TABLE external_drivers"))
+                .as("the struct without its excluded field")
+                .containsExactly("{\"city\":\"Oslo\"}");
+    }
+
+    @Test
+    @KnownBug(id = "lake-821", failure = "the row without its excluded column")
+    void icebergTableOmitsExcludedColumnAfterRename() throws SQLException {
+        execute("CREATE TABLE drivers AS SELECT 1 AS id, '123' AS ssn");
+        createExternalCopy("drivers", "iceberg", "WITH (exclude_columns = 'ssn')");
+        execute("ALTER TABLE drivers RENAME ssn TO tax_id");
+        exportTable("drivers", "iceberg");
+        execute("REFRESH TABLE external_drivers");
+        assertThat(queryRows("TABLE external_drivers"))
+                .as("the row without its excluded column")
+                .containsExactly("1");
+    }
+
+    @Test
+    @KnownBug(id = "lake-823", failure = "the rows whose key is NULL")
+    void exportedTextKeyIsNotInferredAsNull() throws SQLException {
+        execute("""
+                CREATE TABLE t (id int, depot text) PARTITIONED BY (depot);
+                INSERT INTO t VALUES (1, 'NULL'), (2, '12'), (3, NULL)""");
+        createExternalCopy("t", "parquet", "");
+        assertThat(queryRows("SELECT id FROM external_t WHERE depot IS NULL"))
+                .as("the rows whose key is NULL")
+                .containsExactly("3");
+    }
+
+    /** A stalled download ends after 12 s, so on a slow machine the local query may find a free one. */
+    @Test
+    @KnownBug(id = "lake-826", failure = "the query of the local table", isIntermittent = true)
+    void silentStoreDoesNotBlockOtherLocations() throws Exception {
+        Path file = writeRows(0, 20_000);
+        for (int index = 0; index < 4 * MAX_DOWNLOAD_COUNT; index++) {
+            server.putObject(getKey("remote/shard=" + index + "/0.parquet"), file);
+        }
+        execute(formatCreate("remote"));
+        execute("CREATE EXTERNAL TABLE mounted STORED AS PARQUET LOCATION 'file://" + writeRows(1, 400_000) + "'");
+        int faultCount = 100 * MAX_DOWNLOAD_COUNT;
+        proxy.faults.addAll(Collections.nCopies(faultCount, FaultProxy.Fault.STALL));
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int remainder = 0; remainder < 16; remainder++) {
+                    String sql = formatQuery(schemaName + ".remote WHERE shard % 16 = " + remainder);
+                    executor.execute(() -> catchThrowable(() -> cluster.executeSql(0, sql)));
+                }
+                // The stalled requests include hedges, which hold no permit of their own.
+                Await.waitUntil(
+                        "the downloads to stall",
+                        () -> faultCount - proxy.faults.size() >= MAX_DOWNLOAD_COUNT + MAX_HEDGE_COUNT);
+                execute("SET statement_timeout = '4s'");
+                assertThat(catchThrowable(() -> queryRows(formatQuery("mounted"))))
+                        .as("the query of the local table")
+                        .isNull();
+            } finally {
+                proxy.faults.clear();
+            }
+        }
+    }
+
+    /** Creates the table external_tableName, which reads an export of tableName. */
+    private void createExternalCopy(String tableName, String format, String optionsClause) throws SQLException {
+        exportTable(tableName, format);
+        execute("CREATE EXTERNAL TABLE external_%s STORED AS %s LOCATION 'file://%s' %s"
+                .formatted(tableName, format, directory.resolve(tableName), optionsClause));
+    }
+
+    private void exportTable(String tableName, String format) {
+        CommandRun.executeCommand(
+                        "export",
+                        "--url",
+                        cluster.getSqlUrl(0),
+                        "--table",
+                        schemaName + "." + tableName,
+                        "--format",
+                        format,
+                        directory.resolve(tableName))
+                .checkSuccess();
+    }
+}
