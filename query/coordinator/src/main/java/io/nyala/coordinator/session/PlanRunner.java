@@ -153,7 +153,14 @@ public final class PlanRunner implements SourceQuery.Runner {
     /** Runs plan to completion. The caller closes the result. */
     public QueryResult runPlan(Plan plan, RunOptions options) {
         int barrierCount = SecurityBarriers.countBarriers(plan.analyzedRoot());
-        statement.updateInfo(info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount));
+        int rewriteCount = PolicyGuard.rewritesUnreadableValues(
+                        plan.scope().getSnapshot(),
+                        plan.scope().catalog().getRole().id(),
+                        plan.analyzedRoot())
+                ? 1
+                : 0;
+        statement.updateInfo(
+                info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount + rewriteCount));
 
         statement.recordTables(plan.scope().getSnapshot(), readTableIds);
         long fingerprint = computeFingerprint(plan.query().plan());
@@ -174,6 +181,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                             verified.query().scans(), () -> new PartitionPruner(createPlanningContext(plan.scope())));
         }
         QueryResult result = runWithRollups(verified, options);
+        result.rows().setCancellationCheck(session.getCancellation()::checkNotCancelled);
         derivedData.sendProposals(() -> statement.getTrackedQuery().getInfo().getCpuNanos());
         return result;
     }

@@ -191,8 +191,15 @@ public final class ProtocolSession implements ClientSession {
 
     @Override
     public PgValueFormat getValueFormat() {
-        SessionFunctions functions =
-                (name, arguments) -> session.createCatalogView(awaitSnapshot()).invokeFunction(name, arguments);
+        SessionFunctions functions = (name, arguments) -> {
+            try {
+                return session.createCatalogView(awaitSnapshot()).invokeFunction(name, arguments);
+            } catch (NyalaException e) {
+                // At Bind no statement has begun that would record a denial.
+                new StatementContext(session, "", Parameters.NONE).finishStatement(e);
+                throw e;
+            }
+        };
         return new PgValueFormat(new EvaluationContext(
                 session.getSettings().getZone(),
                 session.getTransaction().getStartMicros(),
