@@ -2,11 +2,11 @@ package io.nyala.storage.backup;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.disk.StorageErrors;
 import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.BackupMounts;
 import io.nyala.storage.local.Disk;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
@@ -17,20 +17,19 @@ import io.nyala.storage.proto.FileCopy;
 import io.nyala.storage.transfer.ClusterServices;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Copies this worker's replicas into a backup directory. */
 public record BackupServer(LocalReplicas replicas, SuspectReplicas suspects) {
     private static final int THREAD_COUNT = 4;
 
-    /** Copies on threads of its own, since a blocked mount would hold the carriers of all virtual threads. */
     public void registerHandler(RpcTransport transport) {
-        Executor executor = ThreadPools.createOnDemandPool("storage-backup", THREAD_COUNT);
+        BackupMounts mounts =
+                new BackupMounts(transport.getControlLoop()::scheduleRepeating, true, "storage-backup", THREAD_COUNT);
         transport.registerHandler(ClusterServices.BACKUP_MESSAGE, message -> {
             BackupRequest request = message.parsePayload(BackupRequest.parser());
-            message.respondWhenComplete(
-                    CompletableFuture.supplyAsync(() -> copyFiles(request, message.getConnection()), executor));
+            message.respondWhenComplete(mounts.submitJob(
+                    new BackupDirectory(Path.of(request.getDirectory())),
+                    () -> copyFiles(request, message.getConnection())));
         });
     }
 

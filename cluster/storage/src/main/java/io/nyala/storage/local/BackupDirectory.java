@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
@@ -61,6 +62,18 @@ public record BackupDirectory(Path root) {
                             .formatted(root, version, FORMAT_VERSION));
         }
         return new BackupDirectory(root.toAbsolutePath().normalize());
+    }
+
+    /** Returns or throws as soon as the mount answers. */
+    void probeMount(boolean testsWrites) throws IOException {
+        Files.readString(root.resolve(VERSION_FILE_NAME));
+        if (testsWrites) {
+            Files.write(
+                    root.resolve(UUID.randomUUID() + TEMPORARY_SUFFIX),
+                    new byte[1],
+                    StandardOpenOption.CREATE_NEW,
+                    StandardOpenOption.DELETE_ON_CLOSE);
+        }
     }
 
     /** The name includes the checksum, since a restored cluster and its original may use one file id for different files. */

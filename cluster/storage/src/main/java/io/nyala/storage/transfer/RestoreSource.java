@@ -5,11 +5,11 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.PathFile;
 import io.nyala.common.SqlState;
-import io.nyala.common.ThreadPools;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.storage.local.BackupDirectory;
+import io.nyala.storage.local.BackupMounts;
 import io.nyala.storage.local.FileIdentity;
 import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.proto.Acknowledgement;
@@ -19,8 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,9 +38,7 @@ public final class RestoreSource {
 
     private static final int THREAD_COUNT = 32;
 
-    /** Platform threads, since a blocked mount would hold the carriers of all virtual threads. */
-    private final Executor executor = ThreadPools.createOnDemandPool("storage-restore", THREAD_COUNT);
-
+    private final BackupMounts mounts;
     private final RpcTransport transport;
     private final List<NodeAddress> catalogAddresses;
 
@@ -54,6 +50,8 @@ public final class RestoreSource {
 
     public RestoreSource(RpcTransport transport, List<NodeAddress> catalogAddresses) {
         this.transport = transport;
+        mounts =
+                new BackupMounts(transport.getControlLoop()::scheduleRepeating, false, "storage-restore", THREAD_COUNT);
         this.catalogAddresses = catalogAddresses;
     }
 
@@ -79,7 +77,7 @@ public final class RestoreSource {
         if (backup == null) {
             throw new NyalaException(SqlState.CONNECTION_FAILURE, "no catalog replica has named the backup directory");
         }
-        return Futures.awaitResult(CompletableFuture.supplyAsync(() -> omitDamagedFiles(files, backup), executor));
+        return Futures.awaitResult(mounts.submitJob(backup, () -> omitDamagedFiles(files, backup)));
     }
 
     private static List<FileIdentity> omitDamagedFiles(List<FileIdentity> files, BackupDirectory backup) {
@@ -122,11 +120,10 @@ public final class RestoreSource {
         }
     }
 
-    /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. */
+    /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. Throws if its mount is blocked. */
     boolean copyFile(FileIdentity file, LocalReplicas target) {
         BackupDirectory backup = findDirectory();
-        return backup != null
-                && Futures.awaitResult(CompletableFuture.supplyAsync(() -> copyFile(file, backup, target), executor));
+        return backup != null && Futures.awaitResult(mounts.submitJob(backup, () -> copyFile(file, backup, target)));
     }
 
     private static boolean copyFile(FileIdentity file, BackupDirectory backup, LocalReplicas target) {
