@@ -22,6 +22,7 @@ import io.nyala.coordinator.statement.definition.CreateTableFromFilesCommand;
 import io.nyala.coordinator.statement.definition.CreateTableLikeCommand;
 import io.nyala.coordinator.statement.definition.CreateViewCommand;
 import io.nyala.coordinator.statement.definition.DropCommand;
+import io.nyala.coordinator.statement.definition.DropLogFilesCommand;
 import io.nyala.coordinator.statement.definition.FunctionCommand;
 import io.nyala.coordinator.statement.definition.MaterializedViewStatements;
 import io.nyala.coordinator.statement.definition.OnCommitCommand;
@@ -83,6 +84,8 @@ public final class Commands {
             case Statement.Truncate truncate -> new TruncateCommand(truncate);
             case Statement.Alter alter
             when alter.kind() == Statement.ObjectKind.SCHEMA -> new AlterSchemaCommand(alter);
+            case Statement.Alter alter
+            when DropLogFilesCommand.matchesStatement(alter) -> new DropLogFilesCommand(alter);
             case Statement.Alter alter -> new AlterRelationCommand(alter);
             case Statement.Maintenance maintenance -> new MaintenanceCommand(maintenance);
             case Statement.CallProcedure call -> new CallCommand(call);

@@ -17,9 +17,12 @@ import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.storage.proto.DiskStatus;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -150,15 +153,13 @@ final class ClusterTables {
                 100,
                 (catalog, restrictions) -> Stream.concat(
                         streamTablesAndLogs(catalog, restrictions)
-                                .flatMap(table -> table.getManifests().stream()
-                                        .flatMap(ClusterTables::streamStoredFiles)
-                                        .distinct()
+                                .flatMap(table -> streamStoredFiles(table.getManifests())
                                         .map(file -> new TableFile(table, file))),
                         streamRetiredFilesOfBackup(catalog)));
         return addTableName(files, TableFile::table)
                 .addLookups(
                         "partition text",
-                        (catalog, row) -> row.table() == null || row.file().columnMappingId() == VECTOR_FILE_MAPPING_ID
+                        (catalog, row) -> row.table() == null
                                 ? null
                                 : formatPartition(
                                         catalog, row.table(), row.file().partitionValues()))
@@ -172,11 +173,8 @@ final class ClusterTables {
                                 : getReplicaNames(catalog, row).size())
                 .addLookups(
                         "live_replica_count int4",
-                        (catalog, row) -> row.file().isExternal()
-                                ? null
-                                : getReplicaNames(catalog, row).stream()
-                                        .filter(name -> isReplicaLive(catalog.getEnvironment(), name, row.file()))
-                                        .count())
+                        (catalog, row) ->
+                                row.file().isExternal() ? null : LiveReplicas.countReplicas(catalog, row.file()))
                 .addLookups("replicas text[]", ClusterTables::getReplicaNames)
                 .addColumns(
                         "deleted_row_count int8",
@@ -194,19 +192,28 @@ final class ClusterTables {
         return vectorChecksum << Integer.SIZE | Integer.toUnsignedLong(file.checksum());
     }
 
-    /** Returns the entries of manifest, and a file without rows for each of their vector files. */
-    private static Stream<DataFile> streamStoredFiles(Manifest manifest) {
-        return Stream.concat(
-                manifest.getFiles().stream(),
-                manifest.listVectorFiles().stream()
-                        .map(file -> new DataFile(
-                                file.fileId(),
-                                file.sizeBytes(),
+    /**
+     * Returns the entries of manifests, and a file without rows for each of their vector files. That has the partition of the
+     * first entry that needs it, so dropping the listed partitions in turn discards a lost one.
+     */
+    private static Stream<DataFile> streamStoredFiles(Collection<Manifest> manifests) {
+        Set<Long> vectorFileIds = new HashSet<>();
+        return manifests.stream()
+                .flatMap(manifest -> manifest.getFiles().stream())
+                .mapMulti((entry, files) -> {
+                    files.accept(entry);
+                    DeletionVector vector = entry.deletionVector();
+                    if (vector != null && vectorFileIds.add(vector.file().fileId())) {
+                        files.accept(new DataFile(
+                                vector.file().fileId(),
+                                vector.file().sizeBytes(),
                                 0,
-                                file.checksum(),
-                                file.replicaSetId(),
+                                vector.file().checksum(),
+                                vector.file().replicaSetId(),
                                 VECTOR_FILE_MAPPING_ID,
-                                List.of())));
+                                entry.partitionValues()));
+                    }
+                });
     }
 
     /** A restore needs its backup until these files are fetched too. They have no table, so only a superuser sees them. */
@@ -216,8 +223,7 @@ final class ClusterTables {
                 || snapshot.getReplicaSets().stream().noneMatch(RestoredState::needsBackup)) {
             return Stream.empty();
         }
-        return snapshot.getRetiredManifests().stream()
-                .flatMap(ClusterTables::streamStoredFiles)
+        return streamStoredFiles(snapshot.getRetiredManifests())
                 .filter(file -> RestoredState.needsBackup(snapshot.getReplicaSet(file.replicaSetId())))
                 .map(file -> new TableFile(null, file));
     }
@@ -268,13 +274,6 @@ final class ClusterTables {
                             : TextFormat.formatValue(column.type(), values.get(index), context)));
         }
         return text.toString();
-    }
-
-    private static boolean isReplicaLive(CatalogView.Environment environment, String workerName, DataFile file) {
-        WorkerInfo worker = environment.membership().getView().findWorker(workerName);
-        return worker != null
-                && worker.state() == WorkerState.ALIVE
-                && environment.fileStore().isReplicaConfirmed(worker, file);
     }
 
     private static List<String> getReplicaNames(CatalogView catalog, TableFile row) {

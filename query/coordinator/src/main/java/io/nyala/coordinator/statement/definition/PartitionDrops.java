@@ -24,9 +24,7 @@ final class PartitionDrops {
     private PartitionDrops() {}
 
     static void dropMatchingPartitions(StatementContext context, TableMetadata table, AlterAction.DropPartition drop) {
-        List<KeyCondition> conditions = drop.filters().stream()
-                .map(filter -> resolveFilter(context.getScope(), table, filter))
-                .toList();
+        List<KeyCondition> conditions = resolveFilters(context, table, drop);
         Change change = new Change.DropPartitions(table.getId(), conditions);
         if (table.hasFiles(new PartitionSelection.Matching(conditions))) {
             context.addChange(change);
@@ -36,6 +34,13 @@ final class PartitionDrops {
                     .sendNotice(Notice.ofInformation(
                             "no partition of table \"" + table.getName() + "\" matches, skipping"));
         }
+    }
+
+    static List<KeyCondition> resolveFilters(
+            StatementContext context, TableMetadata table, AlterAction.DropPartition drop) {
+        return drop.filters().stream()
+                .map(filter -> resolveFilter(context.getScope(), table, filter))
+                .toList();
     }
 
     private static KeyCondition resolveFilter(
