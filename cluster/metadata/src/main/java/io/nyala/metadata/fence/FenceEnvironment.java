@@ -52,4 +52,9 @@ public interface FenceEnvironment {
 
     /** Returns why no catalog replica serves this worker, with the nodes that the catalog waits for. */
     String describeCatalogOutage();
+
+    /** Whether this worker's own disk keeps it from applying newer metadata. */
+    default boolean isStorageBlocked() {
+        return false;
+    }
 }

@@ -244,6 +244,13 @@ public final class VisibilityFence {
 
     private void finishUnfenced(Request request) {
         completeIfStaleAllowed(request);
+        if (environment.isStorageBlocked()) {
+            request.result.completeExceptionally(new NyalaException(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            "this worker cannot apply the current metadata, because the disk of its data directory does not answer")
+                    .withHint("Connect to another worker."));
+            return;
+        }
         MetadataState state = environment.getState();
         request.result.completeExceptionally(
                 state.getVersion() < request.minVersion

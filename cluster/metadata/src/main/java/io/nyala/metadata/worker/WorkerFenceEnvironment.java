@@ -233,6 +233,11 @@ final class WorkerFenceEnvironment implements FenceEnvironment {
         return link.describeOutage();
     }
 
+    @Override
+    public boolean isStorageBlocked() {
+        return metadata.isStorageBlocked();
+    }
+
     private CompletableFuture<LogPosition> catchUpWithReply(String delegateName, WitnessReply reply) {
         if (reply.getCatalogHash() != catalogHash) {
             throw new NyalaException(
