@@ -1,4 +1,4 @@
-# operations-65: the stopped holders of a silent coordinator's temporary file can be removed
+# operations-65: the stopped holders of a silent coordinator's temporary file can be removed (partly fixed)
 
 **Found by** the model that fixed [operations-54](operations-54-removal-of-stopped-temporary-holders.md).
 
@@ -10,12 +10,12 @@
 so a refusal would apply to both. It would last for `write-timeout`, which is a day, and two lost workers with open writes would block each other's removal, which may be what restores writes.
 Telling the runs apart needs the holders of temporary files in the metadata, and so a new kind of change; that was not attempted.
 
-**Why it stays a limit.** Two runs give the same messages and disks to every node that answers, even if the holders were recorded:
+**Fix.** Workers already report the writes of their temporary tables to the leader, which tells the two runs apart. It now refuses to remove a stopped worker while another one that it has not heard for 2 s had such a write in its last report,
+unless that one is removed first or in the same commit. A worker reports its first temporary table at once. The refusal precedes the log, so no replayed decision changes.
 
-1. The coordinator is paused, and its session will go on. The removal of the last stopped holder loses the table.
-2. The coordinator has crashed, so the table no longer exists. The removal loses nothing, and may be needed to restore writes.
+**Cost.** The refusal also applies if the coordinator has crashed, and whichever workers hold the files. Two stopped workers with temporary tables must be removed in one transaction.
 
-A refusal in both runs ends only when the coordinator is removed too, which is itself refused while it may have the last replica of a permanent file. Recording the holders would also
-add a catalog commit to each write of a temporary table and to each repair of one. In run 1 the operator has declared every replica lost, and reads fail instead of returning fewer rows.
+**What is left.** A leader that has never had a report from the silent worker, as after a restart of the catalog, allows the removal. So does one that still hears a worker which the removing one cannot reach.
+Refusing without a report would apply to every coordinator that died during a load before a change of the leader, which is the usual state after a power loss. Recording temporary writes in the metadata would close both cases, but add a commit to the first temporary table of a worker.
 
-**Test.** `TemporaryTableFaultTest.theStoppedHolderOfThePausedWorkersTableIsNotRemoved`, a `@KnownBug`.
+**Test.** `TemporaryTableFaultTest.theStoppedHolderOfThePausedWorkersTableIsNotRemoved` was expected to fail, and now passes. `aNewLeaderDoesNotRemoveTheStoppedHolderEither` is a `@KnownBug`.

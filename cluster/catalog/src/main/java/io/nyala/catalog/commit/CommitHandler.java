@@ -25,6 +25,7 @@ import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.rpc.ControlLoop;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes the commits of one serving leader, from their admission to their acknowledgement. Confined to the control loop. */
@@ -197,6 +198,10 @@ public final class CommitHandler {
             return CompletableFuture.completedFuture(createWitnessRefusal(blockingNames));
         }
         int sizeBytes = request.getChanges().size();
+        Optional<NyalaException> refusal = preparer.findRemovalRefusal(request);
+        if (refusal.isPresent()) {
+            return CompletableFuture.completedFuture(CommitPreparer.createLimitResponse(request, refusal.get()));
+        }
         if (sizeBytes > Delta.MAX_INLINE_MANIFEST_BYTES && pendingCommitBytes + sizeBytes > MAX_PENDING_COMMIT_BYTES) {
             return CompletableFuture.completedFuture(createSizeRefusal(request));
         }

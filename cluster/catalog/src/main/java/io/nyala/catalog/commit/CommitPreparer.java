@@ -8,12 +8,14 @@ import io.nyala.common.NyalaException;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.codec.ChangeReader;
+import io.nyala.metadata.codec.Delta;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.protocol.BlobServer;
 import io.nyala.metadata.state.MetadataState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -43,6 +45,21 @@ final class CommitPreparer {
                 .setMessage(error.getMessage())
                 .setHint(Objects.requireNonNullElse(error.getHint(), ""))
                 .build();
+    }
+
+    /** Call on the control loop. It decodes only a small request without files, and only while some worker is silent. */
+    Optional<NyalaException> findRemovalRefusal(CommitRequest request) {
+        if (request.getWriteIdsCount() > 0
+                || request.getChanges().size() > Delta.MAX_INLINE_MANIFEST_BYTES
+                || workers.listWorkers().stream()
+                        .allMatch(worker -> worker.report().getRetainedWriteIdsCount() == 0
+                                || workers.isReporting(worker.getName()))) {
+            return Optional.empty();
+        }
+        return TemporaryFileCheck.findRefusal(
+                ChangeReader.decodeChanges(request.getChanges()),
+                runtime.store().getState(),
+                workers);
     }
 
     /** Call on the control loop. Calls appender unless request exceeds a limit. */

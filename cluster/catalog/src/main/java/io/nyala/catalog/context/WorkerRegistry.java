@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerRegistry {
     public static final Duration TICK_INTERVAL = Duration.ofMillis(100);
     private static final int UNRESPONSIVE_TICK_COUNT = 30;
+    /** Two intervals between reports, which is less than any peer waits for an answer. */
+    private static final int OVERDUE_TICK_COUNT = 20;
+
     private static final int LOST_TICK_COUNT = 50;
     private static final int ABANDON_TICK_COUNT = 100;
 
@@ -136,6 +139,12 @@ public final class WorkerRegistry {
                 && worker.connection().isOpen()
                 && !worker.report().getStorageFailed()
                 && tickCount - worker.reportTick() < UNRESPONSIVE_TICK_COUNT;
+    }
+
+    /** Whether the worker's reports arrive on time, whatever they say. */
+    public boolean isReporting(String name) {
+        Worker worker = workers.get(name);
+        return worker != null && worker.connection().isOpen() && tickCount - worker.reportTick() < OVERDUE_TICK_COUNT;
     }
 
     /** Whether the worker has been silent for longer than a restart takes, or cannot write its disk. */

@@ -272,7 +272,10 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     @Override
     public void retainWrite(long writeId) {
-        retainedWriteIds.add(writeId);
+        // The leader must know of a first temporary table before this worker can fall silent.
+        if (retainedWriteIds.add(writeId) && retainedWriteIds.size() == 1) {
+            transport.getControlLoop().execute(link::sendReports);
+        }
     }
 
     @Override

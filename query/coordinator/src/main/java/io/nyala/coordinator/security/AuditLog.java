@@ -23,7 +23,9 @@ public final class AuditLog {
     public enum Event {
         LOGIN,
         FAILED_LOGIN,
-        DENIAL
+        DENIAL,
+        /** A change whose commit can hold nothing else. */
+        CHANGE
     }
 
     private record Destination(String workerName, Consumer<AuditRecord> spool) {}

@@ -74,6 +74,10 @@ public record Committer(
         PendingChanges pending = transaction.getPendingChanges();
         OpenWrites writes = transaction.getOpenWrites();
         List<Change> request = new ArrayList<>();
+        // The catalog takes such a commit while the witnesses are lost, but only if it has nothing else, not even an
+        // audit record.
+        boolean isWitnessExempt = !settings.isEnabled(Setting.SYNC_MODE)
+                && changes.stream().allMatch(Change.SetWorkerLifecycle.class::isInstance);
         if (changes.isEmpty()) {
             writes.abortAfter(0);
         } else {
@@ -82,8 +86,11 @@ public record Committer(
                     .forEach(request::add);
             request.addAll(pending.listMigrationRecords());
             request.addAll(BulkCommits.limitBounds(changes));
-            auditLog.createChange(pending.getBaseSnapshot(), pending.listAuditRecords(), catalogCalls::allocateObjectId)
-                    .ifPresent(request::add);
+            if (!isWitnessExempt) {
+                auditLog.createChange(
+                                pending.getBaseSnapshot(), pending.listAuditRecords(), catalogCalls::allocateObjectId)
+                        .ifPresent(request::add);
+            }
             request.add(new Change.RecordTime(Transaction.getNowMicros()));
         }
         List<Change> labelChanges = labels.listChanges();
@@ -108,6 +115,9 @@ public record Committer(
         // From here on the catalog decides about the writes.
         CommitResult result = catalogCalls.commitChanges(
                 request, writes.removeWrites(_ -> true), settings.isEnabled(Setting.SYNC_MODE), client);
+        if (isWitnessExempt && !result.duplicateLabel()) {
+            pending.listAuditRecords().forEach(record -> auditLog.recordEvent(AuditLog.Event.CHANGE, record));
+        }
         if (result.duplicateLabel() && !labelChanges.isEmpty()) {
             labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.version()));
         }

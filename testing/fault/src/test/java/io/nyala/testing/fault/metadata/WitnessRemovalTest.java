@@ -24,7 +24,8 @@ class WitnessRemovalTest {
 
     @Test
     void syncWritesResumeOnlyAfterTheRemovedWitnessesAreDeclaredPoweredOff(@TempDir Path directory) throws Exception {
-        try (ProxiedCluster cluster = ProxiedCluster.start(directory, 6, 1, 256L << 20, Map.of())) {
+        try (ProxiedCluster cluster =
+                ProxiedCluster.start(directory, 6, 1, 256L << 20, Map.of("query-history-interval", "2s"))) {
             LocalCluster nodes = cluster.nodes();
             String configFile = directory.resolve("run/worker-1.conf").toString();
             Await.waitUntil(
@@ -67,6 +68,12 @@ class WitnessRemovalTest {
                     .isZero();
             nodes.executeSql(0, "DROP TABLE events");
             assertThat(nodes.executeSql(1, COUNT_TABLES)).containsExactly(List.of("0"));
+            Await.waitUntil(
+                    "the audit log has the removals",
+                    () -> nodes.executeSql(
+                                    0,
+                                    "SELECT count(*) FROM system.audit_log WHERE event = 'change' AND text LIKE 'CALL%'")
+                            .equals(List.of(List.of("3"))));
         }
     }
 

@@ -173,7 +173,6 @@ class TemporaryTableFaultTest {
     }
 
     @Test
-    @KnownBug(id = "operations-65", failure = "the removal of the only holder")
     void theStoppedHolderOfThePausedWorkersTableIsNotRemoved(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, HEAP_BYTES, Map.of());
                 Connection session = cluster.openConnection(0)) {
@@ -185,6 +184,30 @@ class TemporaryTableFaultTest {
 
             cluster.resumeNodes("worker-1");
             assertThat(error).as("the removal of the only holder").hasFieldOrPropertyWithValue("SQLState", "55000");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-65", failure = "the removal after a restart of the catalog")
+    void aNewLeaderDoesNotRemoveTheStoppedHolderEither(@TempDir Path directory) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, HEAP_BYTES, Map.of());
+                Connection session = cluster.openConnection(0)) {
+            createTableAndPauseCoordinator(cluster, session);
+            cluster.killNodes("catalog-1");
+            cluster.startNodes("catalog-1");
+            Await.waitUntil(
+                    "the catalog serves",
+                    () -> cluster.executeSql(2, "CREATE SCHEMA IF NOT EXISTS later")
+                            .isEmpty());
+            cluster.killNodes("worker-2");
+
+            Throwable error = catchThrowable(() -> cluster.executeSql(
+                    2, "SET sync_mode = off; CALL system.set_worker_lifecycle('worker-2', 'removed')"));
+
+            cluster.resumeNodes("worker-1");
+            assertThat(error)
+                    .as("the removal after a restart of the catalog")
+                    .hasFieldOrPropertyWithValue("SQLState", "55000");
         }
     }
 
