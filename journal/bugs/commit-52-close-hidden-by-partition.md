@@ -43,12 +43,12 @@ The second run must truncate, so the first does. PostgreSQL behaves alike. Only 
 
 Again every node receives the same bytes at the same times. A client that abandons a connection without closing it gives the first run for a delay of any length, since its kernel acknowledges every probe.
 
-The check would still help: for a client that closes a direct connection, it would bound the delay by its own timeout plus the commit's. It was not built, for the reasons in the table.
+The check would still help: for a client that closes a direct connection, it would bound the delay by its own timeout plus the commit's. It was built later; see the last section.
 In a trial on loopback, with `ioctl(TIOCOUTQ)` from Python, the probe after 1.1 s of silence was acknowledged within 0.2 ms in 10 of 10 samples, so its cost on Linux is about one round trip.
 
 | Option | Why not |
 |---|---|
-| Wait for the TCP acknowledgement of a probe | It only bounds the delay, and only on direct connections, so every client still needs a label. Java's sockets do not expose it: it needs a native call on the socket's private descriptor, or a scan of `/proc/net/tcp` per commit. It also needs a timeout, which would fail the commit of a pipelining client whose receive window is full |
+| Wait for the TCP acknowledgement of every probe | It only bounds the delay, and only on direct connections, so every client still needs a label. Java's sockets do not expose it: it needs a native call on the socket's private descriptor, or a scan of `/proc/net/tcp` per commit. It also needs a timeout, which would fail the commit of a pipelining client whose receive window is full |
 | Short TCP keepalives | The same relay answers them, and they would end idle sessions in every short partition |
 | Refuse a request after a silence | An idle client is silent too |
 
@@ -57,3 +57,15 @@ In a trial on loopback, with `ioctl(TIOCOUTQ)` from Python, the probe after 1.1 
 
 **Cost.** 20 ms and two `ParameterStatus` messages for the first commit of a connection after it has sent nothing for 1 s, and 0.5 s more if Terminate follows it at once.
 The same for a commit that is overtaken: once, or twice for a `TRUNCATE` or `DROP PARTITION` of a table under continuous load.
+
+## The acknowledgement of a probe
+
+A write that waited for a lock while its client was cut off still committed after that client's later write: the catalog refused it, but its probe met silence, and passed.
+The probe of an overtaken commit now waits until the client's machine has acknowledged it. `TcpSendQueue` reads that from `/proc/net/tcp`, which needs no access to the socket's descriptor.
+That read takes milliseconds, so the probes before a commit do not make it. They can still find a close, but no longer count as proof that the client is connected. They also run for every request that is 1 s old, which covers pauses of the worker below 3 s.
+
+This closes the case of a direct connection, up to the windows above. A relay acknowledges every probe, so the two runs above stay indistinguishable, and the known issue stays for relays.
+
+**Tests.** `WireChannelTest.probeWaitsForItsAcknowledgement` and `requestThatHasRunForLongIsVerifiedAgain`, which failed before.
+
+**Cost.** An overtaken commit waits one round trip to its client, with that machine's delay of acknowledgements, and fails if the client neither reads nor is reachable until the commit's timeout. A statement of over 1 s pays 20 ms at its commit.

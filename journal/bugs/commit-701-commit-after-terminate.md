@@ -6,7 +6,7 @@
 
 **Cause.** The catalog refused the overtaken commit, but the worker's probe passed: no reset came back, and nothing is read after Terminate, so the end of the input stayed unseen.
 
-**Fix.** Terminate counts as the close for an overtaken commit, and a probe after it no longer advances the time at which the client was connected. A commit that nothing has overtaken still succeeds, so a client can send its statements and Terminate at once, and read the results.
+**Fix.** Terminate counts as the close for an overtaken commit, and a probe without an acknowledgement no longer advances the time at which the client was connected. A commit that nothing has overtaken still succeeds, so a client can send its statements and Terminate at once, and read the results.
 
 **Test.** `WireChannelTest.unansweredProbeDoesNotProveThatATerminatedClientWaits`, which failed before the fix.
 

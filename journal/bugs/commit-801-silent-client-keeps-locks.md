@@ -1,12 +1,13 @@
-# commit-801: a client that falls silent within a request keeps its locks (open)
+# commit-801: a client that fell silent inside a request kept its locks
 
-**Found by** a model tester of transactions, by reading the code, in `41c27de6`.
+**Found by** a model tester of histories.
 
-**Symptom.** A transaction runs an `UPDATE`. Its client then stops sending, either after Execute and Flush and before Sync, or during `COPY FROM STDIN`.
-With `idle_lock_timeout = '2s'`, another `UPDATE` of the row still had no lock after 15 s. `idle_in_transaction_session_timeout` ends the first case, but is off by default.
+**Symptom.** A transaction's client stopped before its Sync, or during `COPY`. Row changes of others waited beyond `idle_lock_timeout`, without end.
 
-**Cause.** `Cancellation.getIdleNanos` is 0 from the start of a statement until Sync or the end of the query message, so `IdleLockTimer` never expires.
+**Cause.** A session counted as idle only between requests.
 
-**Untried fix.** Count as idle the time in which the session waits for its client: for the next message, for the data of `COPY`, or to send rows.
+**Fix.** The connection reports for how long it has been waiting for the client's next message, or for the client to read. That is the idle time.
 
-**Test.** `KnownTransactionBugsTest`, which is expected to fail.
+**Test.** `OpenTransactionTest.clientThatFallsSilentWithinARequestLosesItsLocks`, whose three cases failed before the fix.
+
+**Cost.** One reading of the clock per message and per write to the socket.

@@ -46,6 +46,7 @@ final class MessageQueue {
     private final Condition consumerCondition = lock.newCondition();
     private final Condition readerCondition = lock.newCondition();
     private final Deque<MessageReceiver.Arrival> arrivals = new ArrayDeque<>();
+    private final WaitTimer waitTimer = new WaitTimer();
     private Owner owner = Owner.READER;
     private long queuedBytes;
     private long copyProbeIntervalNanos = FIRST_COPY_PROBE_INTERVAL.toNanos();
@@ -104,6 +105,7 @@ final class MessageQueue {
      */
     @Nullable
     FrontendMessage takeMessage(BooleanSupplier isStopRequested) {
+        waitTimer.beginWait();
         lock.lock();
         try {
             while (isWaitNeeded()) {
@@ -125,6 +127,7 @@ final class MessageQueue {
     /** Like takeMessage, but returns null if no message begins within timeout. */
     @Nullable
     FrontendMessage pollMessage(Duration timeout) {
+        waitTimer.beginWait();
         lock.lock();
         try {
             for (long nanos = timeout.toNanos();
@@ -167,6 +170,11 @@ final class MessageQueue {
         }
     }
 
+    /** Returns for how long the consumer has been waiting for its next message, or 0. For any thread. */
+    long getWaitNanos() {
+        return waitTimer.getElapsedNanos();
+    }
+
     void wakeConsumer() {
         runLocked(consumerCondition::signal);
     }
@@ -188,6 +196,7 @@ final class MessageQueue {
     }
 
     private FrontendMessage removeFirst() {
+        waitTimer.finishWait();
         MessageReceiver.Arrival arrival = arrivals.removeFirst();
         boolean wasAboveHalf = queuedBytes > MAX_QUEUED_BYTES / 2;
         queuedBytes -= arrival.message().getLength() + MESSAGE_OVERHEAD_BYTES;
@@ -211,6 +220,7 @@ final class MessageQueue {
             requestNanos = arrival.receivedNanos();
             earliestSendNanos = arrival.previousReadNanos();
             message = arrival.message();
+            waitTimer.finishWait();
         }
         runLocked(() -> {
             owner = Owner.NOBODY;

@@ -48,6 +48,11 @@ final class MessageReceiver {
         return socket.getInetAddress().getHostAddress();
     }
 
+    /** Whether the client's machine has acknowledged all that was written to the socket. For any thread. */
+    boolean isOutputAcknowledged() {
+        return TcpSendQueue.isEmpty(socket);
+    }
+
     /** Returns how often input has arrived after MIN_SILENCE without any. For any thread. */
     long getSilenceCount() {
         return silenceCount.get();

@@ -25,6 +25,7 @@ final class MessageWriter {
     private final OutputStream socketOutput;
     private final ReentrantLock socketLock = new ReentrantLock();
     private final OutputBuffer buffer = new OutputBuffer();
+    private final WaitTimer waitTimer = new WaitTimer();
     private int lengthOffset;
     /** The end of the last complete message. What follows it is left over from an encoding error. */
     private int completeLength;
@@ -181,6 +182,11 @@ final class MessageWriter {
         buffer.releaseMemory();
     }
 
+    /** Returns for how long a write has been waiting for the client to read, or 0. For any thread. */
+    long getWaitNanos() {
+        return waitTimer.getElapsedNanos();
+    }
+
     private void writeDataRow(RowEncoder encoder, int row) {
         beginMessage('D');
         encoder.writeRow(row, buffer);
@@ -193,6 +199,7 @@ final class MessageWriter {
     }
 
     private void sendBytes(byte[] bytes, int byteCount) {
+        waitTimer.beginWait();
         socketLock.lock();
         try {
             socketOutput.write(bytes, 0, byteCount);
@@ -200,6 +207,7 @@ final class MessageWriter {
             throw ConnectionException.ofLostConnection();
         } finally {
             socketLock.unlock();
+            waitTimer.finishWait();
         }
     }
 

@@ -17,6 +17,9 @@ final class WireChannel implements ClientChannel {
 
     private static final int LONG_PROBE_COUNT = 5;
 
+    /** Outlasts the deadline of an ordinary commit, which then fails without effect. */
+    private static final Duration ACKNOWLEDGEMENT_TIMEOUT = Duration.ofSeconds(15);
+
     private final int processId;
     private final String clientAddress;
     private final MessageReceiver receiver;
@@ -26,6 +29,7 @@ final class WireChannel implements ClientChannel {
     private final PauseCounter pauseCounter;
     private long verifiedPauseCount;
     private long verifiedSilenceCount;
+    private long verifiedNanos = System.nanoTime();
     private volatile long lastProbeStartNanos = Long.MIN_VALUE;
 
     WireChannel(
@@ -60,15 +64,18 @@ final class WireChannel implements ClientChannel {
         return messages.getRequestNanos();
     }
 
+    /** These probes detect a close. They await no acknowledgement, so they do not show that the client is connected. */
     @Override
     public void verifyAfterDelay() {
         long silenceCount = receiver.getSilenceCount();
-        if (silenceCount != verifiedSilenceCount) {
+        long ageNanos = System.nanoTime() - Math.max(verifiedNanos, messages.getRequestNanos());
+        if (silenceCount != verifiedSilenceCount || ageNanos >= MessageReceiver.MIN_SILENCE.toNanos()) {
             probeClient(1, SHORT_PROBE_INTERVAL);
             if (receiver.hasReceivedTerminate()) {
                 probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
             }
             verifiedSilenceCount = silenceCount;
+            verifiedNanos = System.nanoTime();
         }
         for (long pauseCount = pauseCounter.countPauses();
                 pauseCount != verifiedPauseCount;
@@ -78,15 +85,29 @@ final class WireChannel implements ClientChannel {
         }
     }
 
-    /** Terminate counts as the close, since no probe can tell a client that still reads from one whose reset is lost. */
+    /** Terminate counts as the close, since a relay acknowledges the probes for a client that has gone. */
     @Override
     public void verifyConnection() {
-        probeClient(1, SHORT_PROBE_INTERVAL);
+        long startNanos = System.nanoTime();
+        writer.sendProbeBlocking();
+        Duration interval = SHORT_PROBE_INTERVAL;
+        do {
+            if (System.nanoTime() - startNanos > ACKNOWLEDGEMENT_TIMEOUT.toNanos()) {
+                throw createOvertakenError("does not acknowledge a probe");
+            }
+            sleepFor(interval);
+            interval = interval.plus(interval.dividedBy(4));
+        } while (!receiver.hasReceivedTerminate() && !receiver.isOutputAcknowledged());
+        probeClient(0, Duration.ZERO);
         if (receiver.hasReceivedTerminate()) {
-            throw new ConnectionException(
-                    SqlState.CONNECTION_FAILURE,
-                    "the client has sent Terminate, and other writes have overtaken its commit");
+            throw createOvertakenError("has sent Terminate");
         }
+        lastProbeStartNanos = startNanos;
+    }
+
+    @Override
+    public long getIdleNanos() {
+        return Math.max(messages.getWaitNanos(), writer.getWaitNanos());
     }
 
     @Override
@@ -134,21 +155,26 @@ final class WireChannel implements ClientChannel {
 
     /** A relay may accept the probes although it has passed on its client's close, so the end of the input counts too. */
     private void probeClient(int intervalCount, Duration interval) {
-        long startNanos = System.nanoTime();
         writer.sendProbeBlocking();
         for (int index = 0; index < intervalCount; index++) {
-            try {
-                Thread.sleep(interval);
-            } catch (InterruptedException _) {
-                throw ConnectionException.ofLostConnection();
-            }
+            sleepFor(interval);
             writer.sendProbeBlocking();
         }
         if (receiver.hasInputEnded()) {
             throw ConnectionException.ofLostConnection();
         }
-        if (!receiver.hasReceivedTerminate()) {
-            lastProbeStartNanos = startNanos;
+    }
+
+    private static void sleepFor(Duration interval) {
+        try {
+            Thread.sleep(interval);
+        } catch (InterruptedException _) {
+            throw ConnectionException.ofLostConnection();
         }
+    }
+
+    private static ConnectionException createOvertakenError(String clientState) {
+        return new ConnectionException(
+                SqlState.CONNECTION_FAILURE, "other writes have overtaken the commit, and its client " + clientState);
     }
 }

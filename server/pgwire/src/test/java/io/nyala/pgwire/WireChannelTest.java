@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,9 @@ class WireChannelTest {
     @BeforeEach
     void receiveRequestAfterSilence() throws IOException, InterruptedException {
         try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+            client = new Socket();
+            client.setReceiveBufferSize(4096);
+            client.connect(listener.getLocalSocketAddress());
             server = listener.accept();
         }
         receiver = new MessageReceiver(server, new MessageMemory(null));
@@ -88,5 +93,33 @@ class WireChannelTest {
 
         assertThat(channel.getConnectedNanos()).isEqualTo(connectedNanos);
         assertThatThrownBy(channel::verifyConnection).isInstanceOf(ConnectionException.class);
+    }
+
+    /** The client's receive window is full, so it acknowledges nothing, as behind a partition. */
+    @Test
+    void probeWaitsForItsAcknowledgement() throws Exception {
+        server.setSendBufferSize(1 << 20);
+        int byteCount = 150_000;
+        server.getOutputStream().write(new byte[byteCount]);
+        long connectedNanos = channel.getConnectedNanos();
+        channel.verifyAfterDelay();
+        assertThat(channel.getConnectedNanos()).isEqualTo(connectedNanos);
+
+        CompletableFuture<Void> probe =
+                CompletableFuture.runAsync(channel::verifyConnection, Thread::startVirtualThread);
+
+        assertThatThrownBy(() -> probe.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        client.getInputStream().skipNBytes(byteCount);
+        probe.get();
+        assertThat(channel.getConnectedNanos()).isGreaterThan(connectedNanos);
+    }
+
+    @Test
+    void requestThatHasRunForLongIsVerifiedAgain() throws Exception {
+        channel.verifyAfterDelay();
+        client.close();
+        Thread.sleep(MessageReceiver.MIN_SILENCE);
+
+        assertThatThrownBy(channel::verifyAfterDelay).isInstanceOf(ConnectionException.class);
     }
 }

@@ -12,7 +12,7 @@ import io.nyala.metadata.proto.ReplicaTime;
  */
 public final class ReplicaClock {
     private final CatalogRuntime runtime;
-    private final long clockId;
+    private volatile long clockId;
 
     public ReplicaClock(CatalogRuntime runtime) {
         this.runtime = runtime;
@@ -26,7 +26,12 @@ public final class ReplicaClock {
                 .build();
     }
 
-    /** Whether the deadline of request has passed, or is a time of another process. */
+    /** Call on the control loop. A sender whose own deadline has not passed repeats its commit with a new reading. */
+    public void expireDeadlines() {
+        clockId = runtime.random().nextLong();
+    }
+
+    /** Whether the deadline of request has passed, is a time of another process, or precedes expireDeadlines. */
     boolean isExpired(CommitRequest request) {
         ReplicaTime deadline = request.getDeadline();
         return request.hasDeadline()

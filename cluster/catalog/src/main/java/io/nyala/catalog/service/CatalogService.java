@@ -339,6 +339,9 @@ public final class CatalogService implements AutoCloseable {
         if (leader == null) {
             message.respond(CommitHandler.createRefusal(NOT_SERVING));
         } else {
+            if (request.getFollowsSilence()) {
+                clock.expireDeadlines();
+            }
             message.respondWhenComplete(leader.getCommitHandler()
                     .handleCommit(request)
                     .thenApplyAsync(

@@ -20,10 +20,12 @@ import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -50,6 +52,9 @@ final class CatalogLink implements AutoCloseable {
     private volatile boolean leaderProvisional;
     private volatile long outageStartNanos;
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
+    /** The replicas that have been silent, and have answered no barrier since. */
+    private final Set<NodeAddress> silentAddresses = new HashSet<>();
+
     private @Nullable LeaderReading lastReading;
     private Registration reportTimer = () -> {};
     private volatile boolean closed;
@@ -113,6 +118,16 @@ final class CatalogLink implements AutoCloseable {
     /** Call on the control loop. */
     Optional<LeaderReading> findRecentReading(Leader sender) {
         return Optional.ofNullable(lastReading).filter(reading -> reading.isRecent(sender, controlLoop.getNanos()));
+    }
+
+    /** Whether the clock of replica may have stopped since its last barrier, as in a suspended machine. Call on the control loop. */
+    boolean hasBeenSilent(Leader replica) {
+        return silentAddresses.contains(replica.address());
+    }
+
+    /** Call on the control loop once replica has answered a request with follows_silence. */
+    void clearSilence(Leader replica) {
+        silentAddresses.remove(replica.address());
     }
 
     /** Whether no leader serves, or it may still adopt a commit that its history lacks. */
@@ -200,6 +215,9 @@ final class CatalogLink implements AutoCloseable {
         Registration watch = connection.watch();
         connection.addCloseListener(failure -> {
             endpoint.lastFailure = failure;
+            if (failure.getReason() == ConnectionClosedException.Reason.SILENCE) {
+                silentAddresses.add(endpoint.address);
+            }
             watch.close();
             endpoint.connection = null;
             endpoint.announcement = LeaderAnnouncement.getDefaultInstance();

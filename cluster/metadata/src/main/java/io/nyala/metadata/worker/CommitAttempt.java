@@ -262,6 +262,7 @@ final class CommitAttempt {
         }
         CommitRequest copy = builder.setSenderVersion(baseVersion)
                 .setRetry(undecidedCount > 0)
+                .setFollowsSilence(request.getIsBarrier() && link.hasBeenSilent(leader))
                 .build();
         undecidedCount++;
         Connection connection = Lane.selectBySize(request.getChanges().size()) == Lane.BULK
@@ -305,6 +306,9 @@ final class CommitAttempt {
                     new NyalaException(SqlState.fromCode(response.getSqlState()), response.getMessage())
                             .withHint(response.getHint().isEmpty() ? null : response.getHint()));
         } else {
+            if (copy.getFollowsSilence()) {
+                link.clearSilence(leader);
+            }
             result.complete(response);
         }
     }

@@ -22,7 +22,7 @@ public interface ClientChannel {
      */
     default void verifyAfterDelay() {}
 
-    /** Throws if the client has closed the connection. For any thread; it blocks briefly. */
+    /** Throws unless the client's machine confirms that the connection is open. For any thread; it blocks until then. */
     default void verifyConnection() {}
 
     /** Returns false if no close of the connection has arrived. Cheaper than verifyConnection. */
@@ -33,6 +33,11 @@ public interface ClientChannel {
     /** Returns a System.nanoTime value at which the client had not closed the connection. */
     default long getConnectedNanos() {
         return System.nanoTime();
+    }
+
+    /** Returns for how long the session has been waiting for its client to send or to read, or 0. For any thread. */
+    default long getIdleNanos() {
+        return 0;
     }
 
     /** Ends the connection, and with it the session. For any thread; it does not block. */

@@ -3,6 +3,7 @@ package io.nyala.coordinator.conflict;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.ReadKey;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.Relation;
@@ -58,7 +59,42 @@ record RemovalChecks(ReadSet readSet, FirstReads reads, MetadataSnapshot committ
                         false);
                 listRelationIds(changedSnapshot, drop.schemaId()).forEach(this::addDropChecks);
             }
-            default -> {}
+            case Change.Verify _,
+                    Change.CreateSchema _,
+                    Change.DropSchema _,
+                    Change.CreateTable _,
+                    Change.CreateView _,
+                    Change.UndropTable _,
+                    Change.RecordTime _,
+                    Change.SetOwner _,
+                    Change.AddColumn _,
+                    Change.AlterColumnType _,
+                    Change.DropNotNull _,
+                    Change.SetPrimaryKey _,
+                    Change.AddFiles _,
+                    Change.VerifyReplicas _,
+                    Change.SplitReplicaSet _,
+                    Change.SetFileAttributes _,
+                    Change.LockFiles _,
+                    Change.QueueLock _,
+                    Change.AwaitLock _,
+                    Change.ReplaceFiles _,
+                    Change.RecordLabel _,
+                    Change.RecordSequence _,
+                    Change.UpdateReplicaSet _,
+                    Change.RecordImport _,
+                    Change.SetWorkerLifecycle _,
+                    Change.SetExtension _,
+                    Change.CreateObject _,
+                    Change.ReplaceObject _,
+                    Change.DropObject _,
+                    Change.CreateRole _,
+                    Change.AlterRole _,
+                    Change.DropRole _,
+                    Change.SetMembership _,
+                    Change.SetPrivileges _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> {}
         }
     }
 

@@ -21,9 +21,6 @@ public final class Cancellation {
     private boolean isRequestActive;
 
     @GuardedBy("this")
-    private long requestEndNanos = System.nanoTime();
-
-    @GuardedBy("this")
     private boolean isPermanent;
 
     @GuardedBy("this")
@@ -103,15 +100,9 @@ public final class Cancellation {
     synchronized void finishRequest() {
         finishStatement();
         isRequestActive = false;
-        requestEndNanos = System.nanoTime();
         if (!isPermanent) {
             reason = null;
         }
-    }
-
-    /** Returns the time since the last request has ended, or 0 during a request. */
-    synchronized long getIdleNanos() {
-        return isRequestActive ? 0 : System.nanoTime() - requestEndNanos;
     }
 
     synchronized void cancelStatement(String cause) {

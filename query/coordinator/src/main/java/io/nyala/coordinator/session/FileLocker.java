@@ -120,7 +120,7 @@ public final class FileLocker {
                         .getOpenWrites()
                         .getLockWriteId(
                                 session.getCatalogCalls()::beginWrite,
-                                session.getCancellation()::getIdleNanos,
+                                session.getChannel()::getIdleNanos,
                                 session.getSettings().getMillis(Setting.IDLE_LOCK_TIMEOUT)),
                 tableId,
                 fileIds);

@@ -5,6 +5,7 @@ import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.proto.ClientOrder;
 import io.nyala.metadata.relation.Relation;
 import java.time.Duration;
@@ -52,7 +53,40 @@ public final class CommitClients {
                                             .filter(relation -> relation.getSchemaId() == targetId)
                                             .map(Relation::getId))
                             .forEach(id -> exclusiveKeys.addAll(List.of(getContentKey(id), getDefinitionKey(id))));
-                default -> exclusiveKeys.add(getDefinitionKey(targetId));
+                case Change.Verify _,
+                        Change.CreateSchema _,
+                        Change.RenameSchema _,
+                        Change.CreateTable _,
+                        Change.CreateView _,
+                        Change.UndropTable _,
+                        Change.RecordTime _,
+                        Change.SetOwner _,
+                        Change.AddColumn _,
+                        Change.AlterColumnType _,
+                        Change.DropNotNull _,
+                        Change.SetPrimaryKey _,
+                        Change.VerifyReplicas _,
+                        Change.SplitReplicaSet _,
+                        Change.SetFileAttributes _,
+                        Change.LockFiles _,
+                        Change.QueueLock _,
+                        Change.AwaitLock _,
+                        Change.ReplaceFiles _,
+                        Change.RecordLabel _,
+                        Change.RecordSequence _,
+                        Change.UpdateReplicaSet _,
+                        Change.SetWorkerLifecycle _,
+                        Change.SetExtension _,
+                        Change.CreateObject _,
+                        Change.ReplaceObject _,
+                        Change.DropObject _,
+                        Change.CreateRole _,
+                        Change.AlterRole _,
+                        Change.DropRole _,
+                        Change.SetMembership _,
+                        Change.SetPrivileges _,
+                        Change.FingerprintedRequest _,
+                        Operation _ -> exclusiveKeys.add(getDefinitionKey(targetId));
             }
         }
         boolean writesOnlyRows = changes.stream()
@@ -81,7 +115,46 @@ public final class CommitClients {
             case Change.CreateView create -> OptionalInt.of(create.schemaId());
             case Change.UndropTable undrop -> OptionalInt.of(undrop.schemaId());
             case Change.RenameRelation rename -> OptionalInt.of(rename.newSchemaId());
-            default -> OptionalInt.empty();
+            case Change.Deletion _,
+                    Change.Verify _,
+                    Change.CreateSchema _,
+                    Change.RenameSchema _,
+                    Change.DropSchema _,
+                    Change.DropRelation _,
+                    Change.RecordTime _,
+                    Change.SetOwner _,
+                    Change.AddColumn _,
+                    Change.DropColumn _,
+                    Change.RenameColumn _,
+                    Change.AlterColumnType _,
+                    Change.DropNotNull _,
+                    Change.SetPrimaryKey _,
+                    Change.AddFiles _,
+                    Change.OverwritePartitions _,
+                    Change.DropPartitions _,
+                    Change.VerifyReplicas _,
+                    Change.SplitReplicaSet _,
+                    Change.SetFileAttributes _,
+                    Change.LockFiles _,
+                    Change.QueueLock _,
+                    Change.AwaitLock _,
+                    Change.ReplaceFiles _,
+                    Change.RecordLabel _,
+                    Change.RecordSequence _,
+                    Change.UpdateReplicaSet _,
+                    Change.RecordImport _,
+                    Change.SetWorkerLifecycle _,
+                    Change.SetExtension _,
+                    Change.CreateObject _,
+                    Change.ReplaceObject _,
+                    Change.DropObject _,
+                    Change.CreateRole _,
+                    Change.AlterRole _,
+                    Change.DropRole _,
+                    Change.SetMembership _,
+                    Change.SetPrivileges _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> OptionalInt.empty();
         };
     }
 

@@ -89,6 +89,21 @@ class SourceLayoutTest {
                 .check(CLASSES);
     }
 
+    /** These decide a guarantee for each kind of statement or change, so a new kind must not compile until it is classified. */
+    @Test
+    void switchesThatDecideAGuaranteeHaveNoDefault() throws IOException {
+        for (String name : List.of(
+                "session/WriteBarrier",
+                "session/StatementRetry",
+                "label/WriteStatement",
+                "transaction/CommitClients",
+                "conflict/RemovalChecks",
+                "change/ChangeTargets")) {
+            Path file = HOME.resolve("query/coordinator/src/main/java/io/nyala/coordinator/" + name + ".java");
+            assertThat(Files.readAllLines(file)).as(name).noneMatch(line -> line.contains("default ->"));
+        }
+    }
+
     @Test
     void sourceFilesStayWithinTheLineLimit() throws IOException {
         Map<Path, Integer> longFiles = new TreeMap<>();

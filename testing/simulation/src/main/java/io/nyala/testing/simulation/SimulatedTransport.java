@@ -44,6 +44,9 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
     private boolean paused;
     private boolean killed;
 
+    /** The time that the process's clock has missed. */
+    private long suspendedNanos;
+
     SimulatedTransport(SimulatedNetwork network, NodeIdentity identity) {
         this.network = network;
         this.simulator = network.getSimulator();
@@ -60,6 +63,15 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
     /** Like SIGSTOP: the process runs nothing, and its connections stay open. */
     public void pauseProcess() {
         paused = true;
+    }
+
+    /** Like pauseProcess for duration, during which the clock stops too, as in some suspensions of a virtual machine. */
+    public void suspendMachine(Duration duration) {
+        pauseProcess();
+        simulator.schedule(duration, () -> {
+            suspendedNanos += duration.toNanos();
+            resumeProcess();
+        });
     }
 
     /** Overdue timers run before the waiting messages, which is the worst order for a timeout. */
@@ -154,7 +166,7 @@ public final class SimulatedTransport implements RpcTransport, ControlLoop {
 
     @Override
     public long getNanos() {
-        return simulator.getNanos();
+        return simulator.getNanos() - suspendedNanos;
     }
 
     /** A simulation runs on one thread. */

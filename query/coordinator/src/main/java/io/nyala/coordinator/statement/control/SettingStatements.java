@@ -63,6 +63,12 @@ public final class SettingStatements {
         if (isModeChanged && context.getTransaction().hasReadSnapshot()) {
             throw new NyalaException(
                     SqlState.ACTIVE_SQL_TRANSACTION, setting.getSqlName() + " must be set before any query");
+        } else if (isModeChanged
+                && setting == Setting.TRANSACTION_ISOLATION
+                && context.getTransaction().getSavepoints().getCount() > 0) {
+            // ROLLBACK TO would restore the level, but not the snapshot.
+            throw new NyalaException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, setting.getSqlName() + " must not be set within a savepoint");
         }
     }
 }

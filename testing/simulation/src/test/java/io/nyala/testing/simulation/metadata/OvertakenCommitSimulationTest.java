@@ -108,6 +108,41 @@ class OvertakenCommitSimulationTest {
         assertThat(probeCount).isZero();
     }
 
+    /** On the leader's clock the commit is within its deadline and its lease when it arrives. */
+    @Test
+    void commitDoesNotFollowItsUnknownOutcomeAndALaterWriteAfterTheLeadersClockHasStopped() {
+        MetadataCluster single = new MetadataCluster(1, 1, 3, FenceRule.ALL);
+        single.simulator.runFor(Duration.ofSeconds(2));
+        single.getService("worker-0").waitForOverdueCommits(MetadataService.TIMEOUT);
+        single.simulator.runFor(Duration.ofMillis(100));
+        single.network.setMessageDelays(
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofSeconds(25) : Duration.ZERO);
+        long nowNanos = single.simulator.getNanos();
+        CommitClient client = new CommitClient(
+                ClientOrder.getDefaultInstance(),
+                nowNanos + Duration.ofSeconds(8).toNanos(),
+                nowNanos,
+                CompletableFuture::new,
+                () -> {});
+        Change change = new Change.CreateSchema(nextSchemaId, "delayed", Role.ADMINISTRATOR_ID);
+        CompletableFuture<?> commit = single.getService("worker-0")
+                .submitCommit(List.of(change), List.of(), true, client, MetadataService.TIMEOUT);
+        single.simulator.runFor(Duration.ofMillis(100));
+        single.network.setMessageDelays((_, _) -> Duration.ZERO);
+        single.network.getProcess(single.catalog.findLeaderName().orElseThrow()).suspendMachine(Duration.ofSeconds(20));
+        single.simulator.runFor(Duration.ofSeconds(20));
+        assertThat(commit.exceptionNow())
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.STATEMENT_COMPLETION_UNKNOWN);
+
+        CompletableFuture<?> barrier = single.getService("worker-1").waitForOverdueCommits(MetadataService.TIMEOUT);
+        single.simulator.runFor(Duration.ofSeconds(4));
+        assertThat(barrier).isCompleted();
+        single.simulator.runFor(MetadataService.TIMEOUT);
+
+        assertThat(single.getService("worker-1").getSnapshot().findSchema(nextSchemaId))
+                .isEmpty();
+    }
+
     /** The session has pipelined an append and an exclusive commit, and has closed its connection. */
     @Test
     void ownAppendDoesNotHideTheLaterWriteOfAnotherSession() {
