@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringReader;
@@ -14,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -164,6 +166,27 @@ class AccessPathTest extends ClientTestBase {
                         kim,
                         "SELECT coalesce(scanned_byte_count, 0) FROM system.queries WHERE text LIKE 'UPDATE%guess%'"))
                 .containsExactly("0");
+    }
+
+    /** The scanned bytes stand for the run time, which the reader can measure. */
+    @Test
+    @KnownBug(id = "security-712", failure = "the bytes scanned for a guess above the hidden maximum")
+    void workOfAStatementDoesNotDependOnTheBoundsOfHiddenRows() throws SQLException {
+        execute(
+                "CREATE TABLE salaries AS SELECT id, id % 2 = 0 AS is_public, CASE id % 2 WHEN 0 THEN 100 ELSE id END AS amount FROM generate_series(1, 7001) id",
+                "CREATE VIEW public_salaries AS SELECT id, amount FROM salaries WHERE is_public",
+                "GRANT SELECT ON public_salaries TO " + kimName);
+        query(kim, "SET query_cache = off");
+        List<String> scannedCounts = new ArrayList<>();
+        for (int guess : List.of(7000, 7001)) {
+            String sql = "SELECT id FROM " + schemaName + ".public_salaries WHERE amount > " + guess;
+            assertThat(query(kim, sql)).isEmpty();
+            scannedCounts.addAll(query("SELECT scanned_byte_count FROM system.queries WHERE text = '" + sql + "'"));
+        }
+        assertThat(scannedCounts).hasSize(2);
+        assertThat(scannedCounts.getLast())
+                .as("the bytes scanned for a guess above the hidden maximum")
+                .isEqualTo(scannedCounts.getFirst());
     }
 
     @Test

@@ -101,6 +101,13 @@ public final class LocalCluster implements AutoCloseable {
                 new ClusterOptions(workerCount, catalogReplicaCount, ports.getBasePort(), heapBytes, allSettings));
     }
 
+    /** Returns settings with WITHOUT_SYSTEM_LOGS. */
+    public static Map<String, String> withoutSystemLogs(Map<String, String> settings) {
+        Map<String, String> allSettings = new TreeMap<>(settings);
+        allSettings.putAll(WITHOUT_SYSTEM_LOGS);
+        return allSettings;
+    }
+
     public List<String> getWorkerNames() {
         return spec.getNodes(NodeRole.WORKER).stream().map(NodeSpec::name).toList();
     }

@@ -148,8 +148,20 @@ class MembershipFaultTest {
                 .isEmpty();
     }
 
+    /** Has a cluster of its own, because a load of the system logs would add to the counted bytes. */
     @Test
-    void changeOfALargeTableCostsEachSubscriberLessThanAKilobyte() throws SQLException {
+    void changeOfALargeTableCostsEachSubscriberLessThanAKilobyte(@TempDir Path directory) throws SQLException {
+        LocalCluster sharedCluster = cluster;
+        try (LocalCluster quietCluster =
+                LocalCluster.start(directory, WORKER_COUNT, 1, 256L << 20, LocalCluster.WITHOUT_SYSTEM_LOGS)) {
+            cluster = quietCluster;
+            checkBytesPerChange();
+        } finally {
+            cluster = sharedCluster;
+        }
+    }
+
+    private static void checkBytesPerChange() throws SQLException {
         cluster.executeSql(0, "CREATE TABLE large (id bigint, part bigint) PARTITIONED BY (part)");
         cluster.executeSql(0, "INSERT INTO large SELECT id, id FROM generate_series(1, 500) AS series (id)");
         for (String change : List.of(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.cli.NyalaCommand;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.testing.harness.Replicas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,8 +114,6 @@ class RecoveryTest {
     }
 
     private static List<Path> listDataFiles(LocalCluster cluster, String name) throws IOException {
-        try (Stream<Path> paths = Files.list(cluster.getDataDirectory(name).resolve("files/files"))) {
-            return paths.filter(path -> path.toString().endsWith(".parquet")).toList();
-        }
+        return Replicas.listUserFiles(cluster.getDataDirectory(name).resolve("files/files"));
     }
 }

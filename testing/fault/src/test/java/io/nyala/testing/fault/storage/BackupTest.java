@@ -14,6 +14,7 @@ import io.nyala.common.PortReservation;
 import io.nyala.storage.local.Inode;
 import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.testing.harness.Replicas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -234,7 +235,9 @@ class BackupTest {
     private static Map<Path, Object> readInodes(Path backup) throws IOException {
         Map<Path, Object> inodes = new HashMap<>();
         try (Stream<Path> paths = Files.walk(backup.resolve("files"))) {
-            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+            for (Path path : paths.filter(Files::isRegularFile)
+                    .filter(Replicas::isUserFile)
+                    .toList()) {
                 inodes.put(path, Inode.readFrom(path));
             }
         }

@@ -34,7 +34,7 @@ class BalancingTest {
                 }
                 waitUntil(
                         "the set is split",
-                        () -> cluster.query("SELECT DISTINCT replicas FROM system.files")
+                        () -> cluster.query("SELECT DISTINCT replicas FROM " + StorageCluster.USER_FILES)
                                         .size()
                                 > 1);
                 CommandRun.executeCommand(
@@ -50,7 +50,8 @@ class BalancingTest {
 
     @Test
     void aSlowRepairShowsItsProgressAndTheTimeLeft(@TempDir Path root) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("repair-rate", "8k"))) {
+        try (StorageCluster cluster =
+                StorageCluster.start(root, 1, LocalCluster.withoutSystemLogs(Map.of("repair-rate", "8k")))) {
             cluster.query(
                     "CREATE TABLE notes PARTITIONED BY (day) AS SELECT md5(id::text), id % 100 AS day FROM generate_series(1, 150000) id");
 

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.cli.cluster.FileHandover;
+import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -47,7 +48,8 @@ class HandoverTimeoutTest {
 
     @Test
     void coversDroppedTablesAndTheTemporaryTablesOfOtherSessions(@TempDir Path root) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("deletion-grace-period", "1h"));
+        try (StorageCluster cluster = StorageCluster.start(
+                        root, 1, LocalCluster.withoutSystemLogs(Map.of("deletion-grace-period", "1h")));
                 Connection connection = cluster.nodes().openConnection(0);
                 Connection session = cluster.nodes().openConnection(0);
                 Statement statement = session.createStatement()) {

@@ -38,7 +38,7 @@ class ReplicaLifecycleTest {
 
             cluster.nodes().killNodes(cluster.getName(2));
             cluster.query("INSERT INTO shipments VALUES (0, '', 99)");
-            assertThat(cluster.query("SELECT min(replica_count) FROM system.files"))
+            assertThat(cluster.query("SELECT min(replica_count) FROM " + StorageCluster.USER_FILES))
                     .containsExactly("2");
             cluster.nodes().startNodes(cluster.getName(2));
             cluster.waitUntilEveryFileHasLiveReplicas(3);
@@ -142,7 +142,8 @@ class ReplicaLifecycleTest {
                     () -> cluster.query("SELECT name FROM system.nodes WHERE state = 'dead'")
                             .equals(List.of(lastName)));
 
-            assertThat(cluster.query("SELECT DISTINCT replica_count, live_replica_count FROM system.files"))
+            assertThat(cluster.query(
+                            "SELECT DISTINCT replica_count, live_replica_count FROM " + StorageCluster.USER_FILES))
                     .containsExactly("3|0");
             assertThat(removeWorker(cluster, lastName)).isNotZero();
 
@@ -203,7 +204,8 @@ class ReplicaLifecycleTest {
             cluster.query("INSERT INTO events VALUES (5000000000, 'c', 1, 7), (4, 'd', NULL, 8)");
             waitUntil(
                     "each partition has one file",
-                    () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("2")));
+                    () -> cluster.query("SELECT count(*) FROM " + StorageCluster.USER_FILES)
+                            .equals(List.of("2")));
             assertThat(
                             cluster.query(
                                     "SELECT day, string_agg(concat(id, note, old), ' ' ORDER BY id) FROM events GROUP BY 1 ORDER BY 1"))
@@ -229,7 +231,8 @@ class ReplicaLifecycleTest {
             LocalCluster.executeSql(connection, "INSERT OVERWRITE events SELECT sum(id) FROM events");
             waitUntil(
                     "the partition has one file",
-                    () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("1")));
+                    () -> cluster.query("SELECT count(*) FROM " + StorageCluster.USER_FILES)
+                            .equals(List.of("1")));
             LocalCluster.executeSql(connection, "COMMIT");
             assertThat(cluster.query("SELECT id FROM events")).containsExactly("4");
         }

@@ -10,6 +10,7 @@ import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
+import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -55,7 +56,8 @@ class SortedTableTest {
                     + "COMMIT");
             waitUntil(
                     "the small files are merged",
-                    () -> cluster.query("SELECT count(*) FROM system.files").equals(List.of("1")));
+                    () -> cluster.query("SELECT count(*) FROM " + StorageCluster.USER_FILES)
+                            .equals(List.of("1")));
             assertThat(readFiles(cluster, "customer")).hasSize(1).allMatch(SortedTableTest::isSorted);
             assertThat(cluster.query("SELECT count(*), count(day), sum(customer) FROM t"))
                     .containsExactly("12|0|4");
@@ -73,7 +75,8 @@ class SortedTableTest {
 
     @Test
     void sortingExistingFilesSendsAboutTwiceTheMetadataOfTheirLoad(@TempDir Path root) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(root, 1, Map.of("compaction-delay", "1s"))) {
+        try (StorageCluster cluster =
+                StorageCluster.start(root, 1, LocalCluster.withoutSystemLogs(Map.of("compaction-delay", "1s")))) {
             String series = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
             cluster.query("CREATE TABLE events (id bigint, amount numeric(10,2), day integer) PARTITIONED BY (day)");
             double initialBytes = cluster.nodes().readMetric("worker-1", series);
@@ -97,7 +100,7 @@ class SortedTableTest {
     @Test
     void partitionLargerThanTheSpillLimitIsSortedInSeveralMerges(@TempDir Path root) throws Exception {
         Map<String, String> settings = Map.of("compaction-delay", "1s", "spill-threshold", "2m", "spill-limit", "12m");
-        try (StorageCluster cluster = StorageCluster.start(root, 1, settings)) {
+        try (StorageCluster cluster = StorageCluster.start(root, 1, LocalCluster.withoutSystemLogs(settings))) {
             // The control: a quarter of the rows fits into spill-limit.
             assertFilesAreRewritten(cluster, "small_table", 2);
             cluster.query("DROP TABLE small_table");

@@ -5,6 +5,7 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.LocalCluster;
+import io.nyala.testing.harness.Replicas;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
@@ -16,11 +17,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A cluster with short maintenance delays, and views of its files on disk and in the metadata. */
 record StorageCluster(LocalCluster nodes) implements AutoCloseable {
     static final String SUM_QUERY = "SELECT count(*), sum(id), sum(length(note)) FROM shipments";
+
+    /** For counts, to which the system logs would add a file now and then. */
+    static final String USER_FILES =
+            "(SELECT * FROM system.files WHERE schema_name IS DISTINCT FROM 'pg_log') AS files";
 
     static StorageCluster start(Path root, int workerCount, Map<String, String> settings) {
         Map<String, String> allSettings = new HashMap<>(Map.of("deletion-grace-period", "2s"));
@@ -68,14 +72,12 @@ record StorageCluster(LocalCluster nodes) implements AutoCloseable {
     }
 
     Set<Path> listStoredFiles(String workerName) throws IOException {
-        try (Stream<Path> paths = Files.list(getFileDirectory(workerName))) {
-            return paths.filter(path -> path.toString().endsWith(".parquet")).collect(Collectors.toSet());
-        }
+        return Set.copyOf(Replicas.listUserFiles(getFileDirectory(workerName)));
     }
 
-    /** Returns the paths of the replicas that the metadata assigns to the worker. */
+    /** Returns the paths of the replicas that the metadata assigns to the worker, without those of the system logs. */
     Set<Path> listAssignedFiles(String workerName) throws SQLException {
-        return query("SELECT file_id FROM system.files WHERE '" + workerName + "' = ANY (replicas)").stream()
+        return query("SELECT file_id FROM " + USER_FILES + " WHERE '" + workerName + "' = ANY (replicas)").stream()
                 .map(id -> getFileDirectory(workerName).resolve(ReplicaDirectory.getFileName(Long.parseLong(id))))
                 .collect(Collectors.toSet());
     }
