@@ -1,4 +1,4 @@
-# commit-802: an `INSERT` after a buffered upsert fails beside `ADD COLUMN` (open)
+# commit-802: an `INSERT` after a buffered upsert fails beside `ADD COLUMN`
 
 **Found by** a model tester of live tables, by reading the code. A model tester of transactions reproduced it on `41c27de6`.
 
@@ -8,6 +8,6 @@ for the key lock, it fails with XX000, for an `ArrayIndexOutOfBoundsException`.
 **Cause.** `StatementContext.bufferRows` first writes the buffered upsert, which moves the statement's scope to a later snapshot. `KeyChecker.checkBufferedRows` takes
 the columns from that scope, although the rows have those of the earlier one.
 
-**Untried fix.** Analyze the statement again after the flush, or check the rows with the columns of their buffer.
+**Fix.** `877508d9`, which changed `KeyChecker` and `StatementContext`. The test failed before that commit, and passes with it.
 
-**Test.** `KnownTransactionBugsTest`, which is expected to fail.
+**Test.** `KnownTransactionBugsTest`.

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs of overwrites, locks, buffered rows and savepoints. */
+/** Bugs of overwrites, locks, buffered rows and savepoints. */
 class KnownTransactionBugsTest extends ClientTestBase {
     @Test
     @KnownBug(id = "commit-800", failure = "the rows of the partitions that the statement does not name")
@@ -63,7 +63,6 @@ class KnownTransactionBugsTest extends ClientTestBase {
     }
 
     @Test
-    @KnownBug(id = "commit-802", failure = "the INSERT that follows a buffered upsert")
     void insertAfterAnUpsertSucceedsBesideAddColumn() throws SQLException {
         execute("CREATE TABLE parcels (id int PRIMARY KEY, kg int)", "INSERT INTO parcels VALUES (1, 1)");
         String insertSql = "INSERT INTO " + schemaName + ".parcels VALUES (3, 3)";
@@ -103,6 +102,24 @@ class KnownTransactionBugsTest extends ClientTestBase {
                 .as("the rows that READ COMMITTED sees after ROLLBACK TO")
                 .containsExactly("1");
         assertThat(error).hasFieldOrPropertyWithValue("SQLState", "25001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ALTER note TYPE varchar(9)", "RENAME note TO remark", "DROP COLUMN note"})
+    @KnownBug(id = "commit-805", failure = "the COMMIT of an upsert that does not name the altered column")
+    void bufferedUpsertCommitsAfterAChangeOfAnotherColumn(String action) throws SQLException {
+        execute(
+                "CREATE TABLE parcels (id int PRIMARY KEY, kg int, note varchar(5))",
+                "INSERT INTO parcels VALUES (1, 1)",
+                "BEGIN",
+                "INSERT INTO parcels (id, kg) VALUES (1, 5) ON CONFLICT (id) DO UPDATE SET kg = excluded.kg");
+
+        cluster.executeSql(1, "ALTER TABLE " + schemaName + ".parcels " + action);
+
+        assertThatCode(() -> execute("COMMIT"))
+                .as("the COMMIT of an upsert that does not name the altered column")
+                .doesNotThrowAnyException();
+        assertThat(query("SELECT id, kg FROM parcels")).containsExactly("1|5");
     }
 
     private static Future<List<String>> startQuery(Connection target, String sql) {
