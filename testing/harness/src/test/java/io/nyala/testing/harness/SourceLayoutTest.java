@@ -124,6 +124,9 @@ class SourceLayoutTest {
         }
         assertThat(findBugIds("(?m)^### ", HOME.resolve("docs/known-issues.md")))
                 .containsExactlyInAnyOrderElementsOf(testedIds);
+        assertThat(findBugIds("\\(docs/known-issues.md#", HOME.resolve("README.md")))
+                .as("the links of the README")
+                .containsExactlyInAnyOrderElementsOf(testedIds);
     }
 
     private static List<String> findBugIds(String prefixPattern, Path file) throws IOException {

@@ -10,7 +10,6 @@ import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,7 +24,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -287,10 +285,7 @@ class TemporaryTableFaultTest {
     private static long countDataFiles(LocalCluster cluster) throws IOException {
         long fileCount = 0;
         for (String name : cluster.getWorkerNames()) {
-            try (Stream<Path> paths = Files.list(cluster.getDataDirectory(name).resolve("files/files"))) {
-                fileCount += paths.filter(path -> path.toString().endsWith(".parquet"))
-                        .count();
-            }
+            fileCount += new StorageCluster(cluster).listStoredFiles(name).size();
         }
         return fileCount;
     }
