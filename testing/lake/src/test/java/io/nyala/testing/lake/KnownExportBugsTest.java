@@ -92,7 +92,7 @@ class KnownExportBugsTest extends S3TestBase {
             try {
                 for (int remainder = 0; remainder < 16; remainder++) {
                     String sql = formatQuery(schemaName + ".remote WHERE shard % 16 = " + remainder);
-                    executor.execute(() -> catchThrowable(() -> cluster.executeSql(0, sql)));
+                    var _ = executor.submit(() -> cluster.executeSql(0, sql));
                 }
                 // The stalled requests include hedges, which hold no permit of their own.
                 Await.waitUntil(
