@@ -16,9 +16,9 @@ import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.execution.rollup.MissingEntryException;
 import io.nyala.function.expression.Expression;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.materialized.MaterializedViews;
-import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.KeyQuery;
@@ -92,10 +92,10 @@ public final class PlanRunner implements SourceQuery.Runner {
         for (int tableId : ReadSet.findReadTableIds(root)) {
             PolicyGuard.checkScans(
                     planScope.getSnapshot(), planScope.catalog().getRole().id(), tableId, root);
-            checkPopulated(planScope.getSnapshot().findRelation(tableId).orElse(null));
             readTableIds.add(tableId);
             statement.recordRead(planScope.committedSnapshot(), tableId, true);
         }
+        checkPopulated(planScope.getSnapshot(), root);
         // runPlan verifies the assumption that these subqueries cannot fail.
         PlanNode assumedRoot = SecurityBarriers.countBarriers(root) == 0
                 ? root
@@ -379,12 +379,19 @@ public final class PlanRunner implements SourceQuery.Runner {
         return hash;
     }
 
-    private static void checkPopulated(@Nullable Relation relation) {
-        if (relation != null && !MaterializedViews.isPopulated(relation)) {
-            throw new NyalaException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "materialized view \"" + relation.getName() + "\" has not been populated")
-                    .withHint("Use the REFRESH MATERIALIZED VIEW command.");
+    /** Checks the version that each scan reads. The undo log of release 0.5 lacks the state, but rows imply it. */
+    private static void checkPopulated(MetadataSnapshot snapshot, PlanNode root) {
+        for (long scanId : ReadSet.findScanIds(root)) {
+            if (MaterializedViews.isMaterialized(
+                    snapshot.findRelation((int) scanId).orElse(null))) {
+                TableMetadata view = ScanTableIds.getTable(snapshot, scanId);
+                if (!MaterializedViews.isPopulated(view) && view.getStatistics().fileCount() == 0) {
+                    throw new NyalaException(
+                                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                                    "materialized view \"" + view.getName() + "\" has not been populated")
+                            .withHint("Use the REFRESH MATERIALIZED VIEW command.");
+                }
+            }
         }
     }
 }

@@ -38,4 +38,27 @@ class MaterializedStateTest extends ClientTestBase {
 
         assertThat(query("TABLE m")).containsExactly("1");
     }
+
+    @Test
+    void earlierVersionHasItsOwnState() throws SQLException {
+        execute("CREATE TABLE t (id int)", "CREATE MATERIALIZED VIEW m AS TABLE t WITH NO DATA");
+        String unpopulated = createQueryOfCurrentVersion();
+        execute("REFRESH MATERIALIZED VIEW m");
+        String empty = createQueryOfCurrentVersion();
+        execute("INSERT INTO t VALUES (1)", "REFRESH MATERIALIZED VIEW m");
+        String filled = createQueryOfCurrentVersion();
+
+        for (String option : List.of("WITH DATA", "WITH NO DATA")) {
+            execute("REFRESH MATERIALIZED VIEW m " + option);
+            assertFails(unpopulated, "55000");
+            assertThat(query(empty)).isEmpty();
+            assertThat(query(filled)).containsExactly("1");
+        }
+        assertFails("TABLE m", "55000");
+    }
+
+    private String createQueryOfCurrentVersion() throws SQLException {
+        return "SELECT * FROM m FOR SYSTEM_VERSION AS OF "
+                + query("SELECT metadata_version()").getFirst();
+    }
 }
