@@ -3,6 +3,7 @@ package io.nyala.testing.fault.storage;
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.cli.NyalaCommand;
 import io.nyala.testing.fault.query.BlockedFileCalls;
 import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.KnownBug;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,7 +57,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-840", failure = "the backup has ended")
     void aBackupEndsIfItsDirectoryIsBlockedOnAWorker() throws Exception {
         backups.createBackup(cluster).checkSuccess();
         BlockedFileCalls.restartWorkers(cluster.nodes(), root.resolve("faults.so"));
@@ -73,6 +74,60 @@ class KnownOperatorBugsTest {
             Files.delete(triggerFile);
             run.join().checkSuccess();
         }
+    }
+
+    @Test
+    @KnownBug(id = "operations-840", failure = "the backup has ended")
+    void aBackupEndsIfTheOnlyDiskOfAWorkerIsBlocked() throws Exception {
+        BlockedFileCalls.restartWorkers(cluster.nodes(), root.resolve("faults.so"));
+        cluster.query("INSERT INTO readings SELECT id, id FROM generate_series(1, 400) id");
+        Set<Path> replicas = cluster.listStoredFiles("worker-4");
+        Path triggerFile =
+                Files.createFile(cluster.nodes().getDataDirectory("worker-4").resolve("files/block-writes"));
+        // The library blocks only writes, and opening a named pipe blocks a read.
+        ProcessBuilder pipeCreator = new ProcessBuilder("mkfifo");
+        for (Path replica : replicas) {
+            Files.deleteIfExists(replica);
+            pipeCreator.command().add(replica.toString());
+        }
+        assertThat(pipeCreator.start().waitFor()).isZero();
+
+        CompletableFuture<CommandRun> run = CompletableFuture.supplyAsync(() -> backups.createBackup(cluster));
+        try {
+            waitUntil("the backup has ended", run::isDone);
+        } finally {
+            cluster.nodes().killNodes("worker-4");
+            run.join();
+            Files.delete(triggerFile);
+            for (Path replica : replicas) {
+                Files.deleteIfExists(replica);
+            }
+            cluster.nodes().startAllNodes();
+        }
+        run.join().checkSuccess();
+    }
+
+    @Test
+    @KnownBug(id = "operations-846", failure = "UnknownHostException")
+    void aBackupNeedsNoLookupOfTheHostName() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Djdk.net.hosts.file=" + Files.createFile(root.resolve("empty-hosts")),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        NyalaCommand.class.getName(),
+                        "backup",
+                        "create",
+                        "--config",
+                        Backups.getConfig(cluster).toString(),
+                        backups.directory().toString())
+                .redirectErrorStream(true)
+                .start();
+        List<String> outputLines = process.inputReader().lines().toList();
+
+        assertThat(process.waitFor())
+                .as("the exit status after %s", outputLines)
+                .isZero();
     }
 
     @Test
