@@ -6,6 +6,7 @@ import io.nyala.testing.harness.CommandRun;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,23 @@ class LiveTableOptionTest extends ClientTestBase {
         }
         assertThat(query(deletedRows)).containsExactly("0");
         assertThat(query("SELECT count(*), min(id) FROM t")).containsExactly("998|3");
+    }
+
+    @Test
+    void overwriteRefusesAPartitionValueThatWouldBeRounded() throws SQLException {
+        execute(
+                "CREATE TABLE t (n int, rate numeric(4,1), day int) PARTITIONED BY (rate, day); INSERT INTO t VALUES (1, 0.3, 1)");
+        assertFails("INSERT OVERWRITE t PARTITION (rate = 0.25, day = 1) SELECT 2 WHERE false", "22023");
+        assertFails("INSERT OVERWRITE t PARTITION (rate = '0.25', day) SELECT 2, 1", "22023");
+        assertFails("INSERT OVERWRITE t PARTITION (rate = 0.3, day = 0.6) SELECT 2", "22023");
+        assertThat(query("SELECT n FROM t")).containsExactly("1");
+
+        try (PreparedStatement overwrite =
+                connection.prepareStatement("INSERT OVERWRITE t PARTITION (rate = 0.30, day = ?) SELECT 2")) {
+            overwrite.setLong(1, 1);
+            overwrite.execute();
+        }
+        assertThat(query("SELECT n FROM t")).containsExactly("2");
     }
 
     private CommandRun runLoad(String option, Path file) {

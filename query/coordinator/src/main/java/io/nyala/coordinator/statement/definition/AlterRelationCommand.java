@@ -142,21 +142,23 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
         context.getScope().getSnapshot().checkFeature(Feature.STREAMING_APPENDS, "the option retention");
         ByteString value = ByteString.EMPTY;
         if (intervalText != null) {
-            Interval interval = (Interval) ExactText.parseValue(DataType.INTERVAL, intervalText);
+            // A number without a unit would be read as seconds, and m as minutes where months may be meant.
+            Interval interval = intervalText.matches("(?is)[@0-9.+\\s]+|[^p]*\\d\\s*m\\s*")
+                    ? null
+                    : (Interval) ExactText.parseValue(DataType.INTERVAL, intervalText);
             if (table.isTemporary()
                     || table.isExternal()
                     || Retention.listTimeColumns(table).size() != 1) {
                 throw new NyalaException(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "retention needs a permanent table whose partition key has exactly one date or timestamp column");
-            } else if (interval.months() < 0
+            } else if (interval == null
+                    || interval.months() < 0
                     || interval.days() < 0
                     || interval.micros() < 0
                     || (interval.months() == 0
                             && interval.days() == 0
-                            && interval.micros() < TimeUnit.HOURS.toMicros(1))
-                    || intervalText.matches("(?is)[@0-9.+\\s]+|[^p]*\\d\\s*m\\s*")) {
-                // A number without a unit would be read as seconds, and m as minutes where months may be meant.
+                            && interval.micros() < TimeUnit.HOURS.toMicros(1))) {
                 throw new NyalaException(
                         SqlState.INVALID_PARAMETER_VALUE,
                         "retention must be an interval of at least one hour, with its unit spelled out, such as '400 days'");

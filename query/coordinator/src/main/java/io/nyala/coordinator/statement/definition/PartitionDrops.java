@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** Turns DROP PARTITION into a change. */
-final class PartitionDrops {
+public final class PartitionDrops {
     private PartitionDrops() {}
 
     static void dropMatchingPartitions(StatementContext context, TableMetadata table, AlterAction.DropPartition drop) {
@@ -90,7 +90,7 @@ final class PartitionDrops {
     }
 
     /** The assignment cast may round, and a rounded value would select partitions that the user did not name. */
-    private static void checkExactValue(SnapshotScope scope, Column column, SqlExpression expression, Object value) {
+    public static void checkExactValue(SnapshotScope scope, Column column, SqlExpression expression, Object value) {
         int position = expression.position();
         String text = TextFormat.formatValue(column.type(), value, scope.evaluationContext());
         SqlExpression converted = new SqlExpression.TypeCast(

@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.write;
 
-import static java.util.Objects.requireNonNull;
-
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.coordinator.label.SourceQuery;
@@ -12,6 +10,7 @@ import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.session.UpsertWriter;
 import io.nyala.coordinator.statement.definition.Definitions;
+import io.nyala.coordinator.statement.definition.PartitionDrops;
 import io.nyala.coordinator.statement.query.Explainable;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.EvaluationContext;
@@ -24,6 +23,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.parser.ast.Query;
+import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.PlanNode;
 import io.nyala.runtime.history.AttemptProfile;
@@ -108,14 +108,15 @@ public final class InsertCommand implements Explainable {
 
     private TableWriteRunner.Outcome runWrite(StatementContext context, boolean isProfiled) {
         TableMetadata table = getPlanned(context).table();
+        Map<Integer, Object> partitionValues =
+                insert.isOverwrite() ? evaluatePartitionValues(context.getScope(), table) : Map.of();
         TableWriteRunner writer = new TableWriteRunner(context, table);
         TableWriteRunner.Outcome outcome =
                 writer.runWrite(getPlan(context), context.getRunner().getRunOptions(true, isProfiled));
         context.getTransaction().labelWrite(table);
         context.getTransaction().getLabels().recordSource(getPlanned(context).source());
         if (insert.isOverwrite() && outcome.files().files().isEmpty() && namesOnePartition(table)) {
-            context.addChange(
-                    new Change.DropPartitions(table.getId(), evaluatePartitionValues(context.getScope(), table)));
+            context.addChange(new Change.DropPartitions(table.getId(), partitionValues));
         } else if (insert.isOverwrite()) {
             context.addChange(new Change.OverwritePartitions(
                     table.getId(), outcome.files().files(), outcome.files().statistics()));
@@ -138,11 +139,16 @@ public final class InsertCommand implements Explainable {
         Map<Integer, Object> valuesByColumnId = new HashMap<>();
         for (Statement.PartitionValue entry : insert.partitionValues()) {
             Column column = Definitions.getColumn(table, entry.columnName());
-            valuesByColumnId.put(
-                    column.id(),
-                    scope.analyzer()
-                            .evaluateConstant(requireNonNull(entry.value()), column.type())
-                            .value());
+            SqlExpression expression = entry.value();
+            if (expression != null) {
+                Object value = scope.analyzer()
+                        .evaluateConstant(expression, column.type())
+                        .value();
+                if (value != null) {
+                    PartitionDrops.checkExactValue(scope, column, expression, value);
+                }
+                valuesByColumnId.put(column.id(), value);
+            }
         }
         return valuesByColumnId;
     }
