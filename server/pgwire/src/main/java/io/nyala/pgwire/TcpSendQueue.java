@@ -38,7 +38,7 @@ final class TcpSendQueue {
 
     private static Stream<String> streamLines(Path table) {
         try {
-            return Files.lines(table);
+            return Files.readAllLines(table).stream();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
