@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Bugs of overwrites, locks, buffered rows and savepoints. */
 class KnownTransactionBugsTest extends ClientTestBase {
     @Test
-    @KnownBug(id = "commit-800", failure = "the rows of the partitions that the statement does not name")
     void overwriteKeepsThePartitionToWhichItsValueRounds() throws SQLException {
         execute(
                 "CREATE TABLE fees (amount int, rate numeric(4,1)) PARTITIONED BY (rate)",
@@ -38,7 +37,6 @@ class KnownTransactionBugsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @KnownBug(id = "commit-801", failure = "the UPDATE that waits for a silent client")
     void clientThatIsSilentWithinARequestLosesItsLocks(boolean isCopying) throws IOException, SQLException {
         execute("CREATE TABLE counters AS SELECT 1 AS n", "SET lock_timeout = '8s'");
         try (WireClient holder = openWireClient()) {
@@ -89,7 +87,6 @@ class KnownTransactionBugsTest extends ClientTestBase {
     }
 
     @Test
-    @KnownBug(id = "commit-803", failure = "the rows that READ COMMITTED sees after ROLLBACK TO")
     void readCommittedSeesNewRowsAfterRollbackOfAnIsolationLevel() throws SQLException {
         execute("CREATE TABLE parcels (id int)", "BEGIN", "SAVEPOINT nested");
         Throwable error =
