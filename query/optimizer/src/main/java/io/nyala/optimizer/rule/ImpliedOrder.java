@@ -54,8 +54,7 @@ public final class ImpliedOrder {
                                 new DependentJoin(
                                         join.kind(), order.node(), join.right(), join.condition(), join.mark()),
                                 order.keys()));
-            case Window window
-            when window.partitionBy().isEmpty() -> extendOrder(window, order -> passWindow(window, order));
+            case Window window -> extendOrder(window, order -> passWindow(window, order));
             case Unnest unnest -> extendOrder(unnest, order -> passUnnest(unnest, order));
             case Expand expand -> extendOrder(expand, order -> passExpand(expand, order));
             case UnionAll union

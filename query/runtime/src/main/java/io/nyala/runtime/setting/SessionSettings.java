@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The values of one session's settings. Thread-safe, because functions read and set them during a query. */
@@ -175,12 +176,18 @@ public final class SessionSettings {
         putValue(name.toLowerCase(Locale.ROOT), value, isLocal);
     }
 
-    /** As in PostgreSQL, RESET ALL keeps the role, so that a pooled session does not regain its login role. */
+    /** As in PostgreSQL, RESET ALL keeps the role, so that a pooled session does not regain its login role, and the transaction's modes. */
     public synchronized void resetAllExceptRole() {
         Map<String, String> sessionValues = new HashMap<>(customResetValues);
         sessionValues.compute(
                 Setting.ROLE.getSqlName(), (name, _) -> state.sessionValues().get(name));
-        state = new State(Map.copyOf(sessionValues), state.localValues());
+        Map<String, String> localValues = new HashMap<>(state.localValues());
+        localValues
+                .keySet()
+                .retainAll(Stream.of(Setting.ROLE, Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY)
+                        .map(Setting::getSqlName)
+                        .toList());
+        state = new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
     }
 
     public synchronized void resetAll() {

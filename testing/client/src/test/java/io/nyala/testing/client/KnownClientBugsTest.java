@@ -65,11 +65,11 @@ class KnownClientBugsTest extends LoadTestBase {
     }
 
     @Test
-    @KnownBug(id = "answer-827", failure = "the time zone after RESET ALL")
     void resetAllResetsLocalValues() throws SQLException {
         String initialZone = query("SHOW TimeZone").getFirst();
-        execute("BEGIN", "SET LOCAL TIME ZONE 'Pacific/Chatham'", "RESET ALL");
+        execute("BEGIN READ ONLY", "SET LOCAL TIME ZONE 'Pacific/Chatham'", "RESET ALL");
         assertThat(query("SHOW TimeZone")).as("the time zone after RESET ALL").containsExactly(initialZone);
+        assertThat(query("SHOW transaction_read_only")).containsExactly("on");
     }
 
     @Test

@@ -2,14 +2,12 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.testing.harness.KnownBug;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
 /** The order of a sorted subquery in a select list with several windows. */
 class StackedWindowOrderTest extends ClientTestBase {
     @Test
-    @KnownBug(id = "answer-804", failure = "the rows whose number does not follow the subquery's order")
     void orderReachesAWindowThatFollowsAPartitionedOne() throws SQLException {
         execute("CREATE TABLE scans AS SELECT i AS id, i % 3 AS depot FROM generate_series(1, 100) i");
 
