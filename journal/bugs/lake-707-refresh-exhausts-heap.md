@@ -8,6 +8,15 @@
 
 **Fix.** The planner runs without metrics. A second pass streams the manifests of the new files, four at a time, and keeps only their bounds. `ForeignFooters` charges 12 times a footer's length to a budget before it reads it, for refreshes, scans of external files, imports and `COPY`. A footer above the budget is parsed alone, and one that needs over half of the heap is refused. A refresh that adds more files than a third of the heap holds fails with 54000.
 
+**Measured** with a heap of 600 MB on a loaded machine, while another session had an answer at least every 2 s:
+
+| Refresh | Result |
+|---|---|
+| Iceberg, 400 columns, 142,000 files; 260,000 files | 54 s; 54000 after 23 s |
+| A tree of 140,000 files; of 700,000 | 74 s; 54000 after 26 s |
+| 128 footers of 3.4 MB, and then seven scans at once | 54 s; all right |
+| 1,280 footers of 4.6 MB | Still running at a `statement_timeout` of 120 s, which ended it |
+
 **Test.** `ForeignValuesTest.largeFootersFitTheHeap` and `IcebergEntriesTest.metricsOfAWideTableFitTheHeap`.
 
 **Cost.** Manifests with new files are read twice. The limit on added files is per refresh, so several very large refreshes on one worker can still exceed the heap together.

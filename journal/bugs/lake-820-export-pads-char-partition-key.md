@@ -1,4 +1,4 @@
-# lake-820: an export pads a `char(n)` partition key, but no other `char(n)` column (open)
+# lake-820: an export pads a `char(n)` partition key, but no other `char(n)` column
 
 **Found by** a model tester of clients and connectors, at commit 41c27de6.
 
@@ -6,10 +6,9 @@
 in a file have none. Readers take both as text, so `carrier = 'UPS'` and joins with other exports miss those rows, in DuckDB, in an external table and after `nyala load
 --create`.
 
-**Cause.** `SourceTable.formatKeyText` (`SourceTable.java:95`) uses `concat`, which keeps trailing spaces for the sake of `bpchar` without a length. For `char(n)` it adds
-the padding. Its text becomes the directory's name (`ExportCommand.java:130`).
+**Cause.** `SourceTable.formatKeyText` uses `concat`, which keeps trailing spaces for the sake of `bpchar` without a length. For `char(n)` it adds
+the padding. Its text becomes the directory's name.
 
-**Proposed fix, not built.** Cast a `char(n)` key to text for the directory's name. `IcebergExporter.formatListedValue` still needs the padded text, which `system.files`
-shows.
+**Fix.** A directory's name omits the padding. Keys of type `real` and `bytea` had the same kind of defect, since readers infer a decimal and text from their names, so they are stored in the files.
 
-**Test.** `KnownExportBugsTest#charPartitionKeyIsExportedLikeOtherCharColumns`.
+**Test.** `ExternalCopyTest#charPartitionKeyIsExportedLikeOtherCharColumns`.

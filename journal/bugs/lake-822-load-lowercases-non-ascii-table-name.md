@@ -1,12 +1,12 @@
-# lake-822: `nyala load` reads a table name with non-ASCII capitals as another name (open)
+# lake-822: `nyala load` reads a table name with non-ASCII capitals as another name
 
 **Found by** a model tester of clients and connectors, at commit 41c27de6.
 
 **Symptom.** SQL and `nyala export` keep the `Ü` of the unquoted name `Übergaben`, but `nyala load --table Übergaben` means `übergaben`. With `--create` it puts the rows
 into a second table and exits with 0.
 
-**Cause.** `LoadCommand.quoteTableName` (`LoadCommand.java:217`) calls `toLowerCase`, whereas the lexer folds only ASCII letters.
+**Cause.** `LoadCommand.quoteTableName` calls `toLowerCase`, whereas the lexer folds only ASCII letters.
 
-**Proposed fix, not built.** Fold the name with the lexer's function.
+**Fix.** The command folds only ASCII letters, as SQL does.
 
-**Test.** `KnownClientBugsTest#loadFoldsTableNameAsSqlDoes`.
+**Test.** `LoadValueRulesTest#loadFoldsTableNameAsSqlDoes`.

@@ -1,13 +1,15 @@
-# lake-825: `COPY` of concatenated Parquet files stores only the first (open)
+# lake-825: `COPY` of concatenated Parquet files stores only the first
 
 **Found by** a model tester of clients and connectors, at commit 41c27de6.
 
 **Symptom.** If several Parquet files of the same layout and size are sent in one `COPY ... (FORMAT parquet)`, as by `cat *.parquet | psql`, it succeeds with only the
 rows of the first.
 
-**Cause.** `ParquetUploadReader.openNextFile` (`ParquetUploadReader.java:127`) reads the last file's footer, whose positions then point into the first file. Nothing
+**Cause.** `ParquetUploadReader.openNextFile` reads the last file's footer, whose positions then point into the first file. Nothing
 checks the bytes between the last position and the footer.
 
-**Proposed fix, not built.** Refuse an upload in which `PAR1PAR1` follows a footer in the bytes that its own footer does not refer to.
+**Fix.** `ForeignFooters` searches the bytes after the last page for the end of one file and the start of another, for `COPY`, loads, imports and external tables. It does so only if those bytes outnumber the pages', as they must in a concatenation.
 
-**Test.** `KnownClientBugsTest#copyRefusesConcatenatedParquetFiles`.
+**Test.** `LoadValueRulesTest#copyRefusesConcatenatedParquetFiles`.
+
+**Cost.** Small files with large Bloom filters are read once more.

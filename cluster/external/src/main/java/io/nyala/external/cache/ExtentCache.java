@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -80,7 +81,9 @@ final class ExtentCache {
 
     private final ObjectStores stores;
     private final DiskSet disks;
-    private final DiskQueue downloads = new DiskQueue(task -> Thread.ofVirtual().start(task), DOWNLOAD_COUNT);
+    /** A silent store must not hold the permits of the others. Directories have the empty name. */
+    @GuardedBy("this")
+    private final Map<String, DiskQueue> downloadsByBucket = new HashMap<>();
 
     /** Used only within the monitor, in which it also calls its listener. */
     private final Cache<Position, Extent> policy;
@@ -175,7 +178,10 @@ final class ExtentCache {
         extent.pinCount = 2;
         extent.lastAccountHash = account.hashCode();
         extentsByEnd.put(extent.end, extent);
-        downloads
+        downloadsByBucket
+                .computeIfAbsent(
+                        object.url().bucket(),
+                        _ -> new DiskQueue(task -> Thread.ofVirtual().start(task), DOWNLOAD_COUNT))
                 .submitRead(account, extent.range.getLength(), () -> downloadExtent(object, objectId, extent))
                 .whenComplete((file, error) -> {
                     if (error == null) {

@@ -151,14 +151,17 @@ public final class IcebergSource implements TableSource {
         State state = State.readState(table);
         ColumnCoverage coverage = ColumnCoverage.parseOption(
                 definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), context.warningSink());
-        Set<String> excludedNames = coverage.findExcludedNames(
-                metadata.schema().columns().stream()
-                        .map(Types.NestedField::name)
-                        .toList(),
-                table == null ? List.of() : table.getColumns());
-        List<Types.NestedField> fields = metadata.schema().columns().stream()
-                .filter(field -> !excludedNames.contains(field.name()))
-                .toList();
+        boolean isSameTable = state.tableUuid.equals(getUuid());
+        List<Types.NestedField> fields = new ExcludedIcebergFields(metadata, coverage)
+                .selectColumns(
+                        table == null ? List.of() : table.getColumns(),
+                        field -> table == null
+                                || (isSameTable
+                                        ? state.columnIdsByFieldId.containsKey(field.fieldId())
+                                        : ColumnMatcher.matchNames(List.of(field.name()), table.getColumns())
+                                                        .size()
+                                                == 1),
+                        field -> isSameTable && field.fieldId() <= state.lastFieldId);
         List<String> names = ColumnMatcher.chooseColumnNames(
                 fields.stream().map(Types.NestedField::name).toList());
         int nextColumnId = table == null ? 1 : table.getNextColumnId();
@@ -173,7 +176,7 @@ public final class IcebergSource implements TableSource {
             }
             Optional<Column> existing = table == null
                     ? Optional.empty()
-                    : state.tableUuid.equals(getUuid())
+                    : isSameTable
                             ? table.findColumn(state.columnIdsByFieldId.getOrDefault(field.fieldId(), 0))
                             : table.findColumn(name);
             int columnId = existing.isPresent()
@@ -184,7 +187,7 @@ public final class IcebergSource implements TableSource {
             fieldsByColumnId.put(columnId, field);
             if (table != null
                     && columnId >= table.getNextColumnId()
-                    && (field.fieldId() <= state.lastFieldId || !state.tableUuid.equals(getUuid()))) {
+                    && (field.fieldId() <= state.lastFieldId || !isSameTable)) {
                 replacedColumnIds.add(columnId);
             }
         }

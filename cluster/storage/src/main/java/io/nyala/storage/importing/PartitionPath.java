@@ -30,8 +30,15 @@ public final class PartitionPath {
         Object parseValue(DataType type, String text);
     }
 
-    /** @param text null for NULL */
-    public record Assignment(String name, @Nullable String text) {}
+    /**
+     * @param text null for NULL
+     * @param isEscapedNull whether text is the word NULL, which its directory marks as text by an escape
+     */
+    public record Assignment(String name, @Nullable String text, boolean isEscapedNull) {
+        public Assignment(String name, @Nullable String text) {
+            this(name, text, false);
+        }
+    }
 
     private PartitionPath() {}
 
@@ -45,7 +52,8 @@ public final class PartitionPath {
                 String text = segments[index].substring(separator + 1);
                 assignments.add(new Assignment(
                         decodeEscapes(segments[index].substring(0, separator)),
-                        text.equals(NULL_MARKER) ? null : decodeEscapes(text)));
+                        text.equals(NULL_MARKER) ? null : decodeEscapes(text),
+                        text.indexOf('%') >= 0 && decodeEscapes(text).equalsIgnoreCase("NULL")));
             }
         }
         return assignments;
@@ -100,7 +108,7 @@ public final class PartitionPath {
             List<Assignment> assignments, List<Column> columns, ColumnCoverage coverage, ValueParser parser) {
         Map<Column, Object> values = new HashMap<>();
         coverage.matchNames(getNames(assignments), columns).forEach((column, index) -> {
-            Object value = parseValue(column, assignments.get(index).text(), parser);
+            Object value = parseValue(column, assignments.get(index), parser);
             if (value == null && column.notNull()) {
                 throw ValueValidator.createNullError(column);
             }
@@ -124,11 +132,14 @@ public final class PartitionPath {
                 && rowText.replace(' ', '+').equals(pathText);
     }
 
-    private static @Nullable Object parseValue(Column column, @Nullable String text, ValueParser parser) {
+    private static @Nullable Object parseValue(Column column, Assignment assignment, ValueParser parser) {
+        String text = assignment.text();
         boolean isText = column.type().kind().isCharacter() || column.type().kind() == TypeKind.INTERNAL_CHAR;
         boolean hasNullWord = column.type().kind().isJson() || column.type().kind() == TypeKind.BYTEA;
         if (text == null
-                || (!isText && (text.equals("NULL") || text.isEmpty() || (text.equals("null") && !hasNullWord)))) {
+                || (!isText
+                        && !assignment.isEscapedNull()
+                        && (text.equals("NULL") || text.isEmpty() || (text.equals("null") && !hasNullWord)))) {
             return null;
         }
         try {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class FooterParser {
     private static final int MAGIC = 0x31524150; // "PAR1"
     private static final int ENCRYPTED_MAGIC = 0x45524150; // "PARE"
-    private static final int TAIL_BYTES = 8;
+    static final int TAIL_BYTES = 8;
     public static final int MAX_METADATA_BYTES = 64 << 20;
     private static final int MAX_BOUND_BYTES = 128;
     private static final Interner<FileSchema> SCHEMAS = Interner.newWeakInterner();

@@ -142,7 +142,7 @@ public final class TableInference {
         String name = Names.normalizeName(assignment.name());
         String text = assignment.text();
         directoryNames.add(name);
-        if (text != null && !text.equals("NULL") && !text.equals("null")) {
+        if (text != null && (assignment.isEscapedNull() || (!text.equals("NULL") && !text.equals("null")))) {
             getTextType(name).addDirectoryValue(text);
         }
     }

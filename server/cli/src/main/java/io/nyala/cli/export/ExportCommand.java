@@ -41,6 +41,9 @@ public final class ExportCommand implements Callable<Integer> {
     /** The limit of Linux file systems. An escaped name is ASCII. */
     private static final int MAX_DIRECTORY_NAME_LENGTH = 255;
 
+    /** Readers would take the text of such a key for another value than the same one in a file. */
+    private static final Set<String> STORED_KEY_TYPES = Set.of("float4", "bytea");
+
     private static final Pattern PLAIN_KEY_NAME = Pattern.compile("(?![_.])[-.\\w]+");
 
     @Spec
@@ -121,9 +124,12 @@ public final class ExportCommand implements Callable<Integer> {
         // name.
         Set<String> storedKeyNames = partitions.stream()
                 .flatMap(List::stream)
-                .filter(assignment -> "".equals(assignment.text())
-                        || !PLAIN_KEY_NAME.matcher(assignment.name()).matches()
-                        || PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
+                .map(table::removePadding)
+                .filter(assignment ->
+                        STORED_KEY_TYPES.contains(table.typeNames().get(assignment.name()))
+                                || "".equals(assignment.text())
+                                || !PLAIN_KEY_NAME.matcher(assignment.name()).matches()
+                                || PartitionPath.formatAssignment(assignment).length() > MAX_DIRECTORY_NAME_LENGTH)
                 .map(PartitionPath.Assignment::name)
                 .collect(Collectors.toSet());
         for (int index = 0; index < partitions.size(); index++) {
@@ -132,7 +138,7 @@ public final class ExportCommand implements Callable<Integer> {
             Path directory = tree;
             for (PartitionPath.Assignment assignment : partition) {
                 if (!storedKeyNames.contains(assignment.name())) {
-                    directory = directory.resolve(PartitionPath.formatAssignment(assignment));
+                    directory = directory.resolve(PartitionPath.formatAssignment(table.removePadding(assignment)));
                     storedNames.remove(assignment.name());
                 }
             }

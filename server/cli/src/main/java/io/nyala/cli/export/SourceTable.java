@@ -10,18 +10,25 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The columns and partitions of one version of a table. */
+/**
+ * The columns and partitions of one version of a table.
+ *
+ * @param paddedNames the columns of type char(n), whose texts in partitions have their padding
+ */
 record SourceTable(
         String sqlName,
         List<String> columnNames,
         List<String> keyNames,
         Map<String, String> typeNames,
+        Set<String> paddedNames,
         List<List<PartitionPath.Assignment>> partitions) {
     /** The columns of SHOW PARTITIONS after those of the key. */
     private static final int TOTAL_COLUMN_COUNT = 3;
@@ -36,11 +43,17 @@ record SourceTable(
             ResultSet noRows = statement.executeQuery("SELECT * FROM " + sqlName + " LIMIT 0");
             List<String> columnNames = readColumnNames(noRows.getMetaData());
             Map<String, String> typeNames = new HashMap<>();
+            Set<String> paddedNames = new HashSet<>();
             for (int index = 0; index < columnNames.size(); index++) {
                 typeNames.put(columnNames.get(index), noRows.getMetaData().getColumnTypeName(index + 1));
+                // Without a length, the driver reports Integer.MAX_VALUE.
+                if (noRows.getMetaData().getColumnTypeName(index + 1).equals("bpchar")
+                        && noRows.getMetaData().getPrecision(index + 1) < Integer.MAX_VALUE) {
+                    paddedNames.add(columnNames.get(index));
+                }
             }
             List<List<PartitionPath.Assignment>> partitions = listPartitions(statement, sqlName, keyNames, typeNames);
-            return new SourceTable(sqlName, columnNames, keyNames, typeNames, partitions);
+            return new SourceTable(sqlName, columnNames, keyNames, typeNames, paddedNames, partitions);
         }
     }
 
@@ -97,6 +110,14 @@ record SourceTable(
                         ? "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END"
                         : "%s::text")
                 .formatted(SqlQuoting.quoteIdentifier(columnName));
+    }
+
+    /** Returns assignment with the text that a file has for its value. */
+    PartitionPath.Assignment removePadding(PartitionPath.Assignment assignment) {
+        String text = assignment.text();
+        return text != null && paddedNames.contains(assignment.name())
+                ? new PartitionPath.Assignment(assignment.name(), text.replaceFirst("(?<! ) +\\z", ""))
+                : assignment;
     }
 
     /** @param expressions the select list */

@@ -42,6 +42,9 @@ import picocli.CommandLine.Spec;
 public final class LoadCommand implements Callable<Integer> {
     private static final String IDENTIFIER = "([\\p{L}_][\\p{L}\\p{N}_$]*|\"([^\"]|\"\")+\")";
 
+    /** SQL folds only these. */
+    private static final Pattern ASCII_CAPITAL = Pattern.compile("[A-Z]");
+
     @Spec
     private @Nullable CommandSpec spec;
 
@@ -215,7 +218,11 @@ public final class LoadCommand implements Callable<Integer> {
                 .matcher(name)
                 .results()
                 .map(MatchResult::group)
-                .map(part -> part.startsWith("\"") ? part : SqlQuoting.quoteIdentifier(part.toLowerCase(Locale.ROOT)))
+                .map(part -> part.startsWith("\"")
+                        ? part
+                        : SqlQuoting.quoteIdentifier(ASCII_CAPITAL
+                                .matcher(part)
+                                .replaceAll(letter -> letter.group().toLowerCase(Locale.ROOT))))
                 .collect(Collectors.joining("."));
     }
 

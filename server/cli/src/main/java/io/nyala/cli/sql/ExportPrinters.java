@@ -17,6 +17,9 @@ final class ExportPrinters {
     private static final Set<Integer> NUMBER_TYPES =
             Set.of(Types.SMALLINT, Types.INTEGER, Types.BIGINT, Types.REAL, Types.DOUBLE, Types.NUMERIC);
 
+    /** The server describes structs and maps as json. */
+    private static final Set<String> JSON_TYPE_NAMES = Set.of("json", "jsonb");
+
     /** In the result set of a JDBC array, the first column is the index. */
     private static final int ELEMENT_COLUMN_NUMBER = 2;
 
@@ -76,6 +79,8 @@ final class ExportPrinters {
                 }
             }
             json.writeEndArray();
+        } else if (JSON_TYPE_NAMES.contains(columns.getColumnTypeName(columnNumber))) {
+            json.writeRawValue(text);
         } else if (columns.getColumnType(columnNumber) == Types.BIT) {
             json.writeBoolean(rows.getBoolean(columnNumber));
         } else if (isNumber(columns, columnNumber) && Character.isDigit(text.charAt(text.length() - 1))) {

@@ -1,14 +1,24 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.cli.NyalaCommand;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** The rules of nyala load for names and values hold in every format, and at every position in a nested value. */
 class LoadValueRulesTest extends LoadTestBase {
@@ -156,6 +166,48 @@ class LoadValueRulesTest extends LoadTestBase {
         assertLoadSucceeds(file, "--create", "--exclude-column", "fees,fine");
         assertThat(query("SELECT depot, depots[1], price::float8, (legs[1]).value FROM t"))
                 .containsExactly("OSL|A B|12.5|7");
+    }
+
+    @Test
+    void loadFoldsTableNameAsSqlDoes() throws IOException, SQLException {
+        execute("CREATE TABLE Übergaben (id int)");
+        ProcessResult result = loadTable("Übergaben", writeText("rows.csv", "id\n1\n"), "--create");
+        assertThat(result.exitStatus()).as(result.output()).isZero();
+        assertThat(query("TABLE Übergaben")).as("the rows of the named table").containsExactly("1");
+    }
+
+    @Test
+    void jsonOutputLoadsBackAsDocuments() throws IOException, SQLException {
+        execute("CREATE TABLE t (document jsonb)");
+        StringWriter output = new StringWriter();
+        int exitStatus = NyalaCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute(
+                        "sql",
+                        "--url",
+                        cluster.getSqlUrl(0),
+                        "--format",
+                        "json",
+                        "-c",
+                        "SELECT '{\"kg\": 7}'::jsonb AS document");
+        assertThat(exitStatus).isZero();
+        assertLoadSucceeds(writeText("rows.json", output.toString()));
+        assertThat(query("SELECT jsonb_typeof(document) FROM t"))
+                .as("the type of the loaded document")
+                .containsExactly("object");
+    }
+
+    @Test
+    void copyRefusesConcatenatedParquetFiles() throws IOException, SQLException {
+        execute("CREATE TABLE t (id int)");
+        CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+        ByteArrayOutputStream files = new ByteArrayOutputStream();
+        copies.copyOut("COPY (SELECT 1 AS id) TO STDOUT (FORMAT parquet)", files);
+        copies.copyOut("COPY (SELECT 2 AS id) TO STDOUT (FORMAT parquet)", files);
+        assertThat(catchThrowable(() -> copies.copyIn(
+                        "COPY t FROM STDIN (FORMAT parquet)", new ByteArrayInputStream(files.toByteArray()))))
+                .as("the error of COPY")
+                .hasMessageContaining("concatenation");
     }
 
     private static Path getOrcFile(String name) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -15,8 +14,8 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs of exports and of the external tables that read them, on one worker. */
-class KnownExportBugsTest extends S3TestBase {
+/** Exports and the external tables that read them, on one worker. */
+class ExternalCopyTest extends S3TestBase {
     private static final int MAX_DOWNLOAD_COUNT = 64;
     private static final int MAX_HEDGE_COUNT = 16;
 
@@ -26,7 +25,6 @@ class KnownExportBugsTest extends S3TestBase {
     }
 
     @Test
-    @KnownBug(id = "lake-820", failure = "the join of the exports")
     void charPartitionKeyIsExportedLikeOtherCharColumns() throws SQLException {
         execute("""
                 CREATE TABLE shipments (id int, carrier char(4)) PARTITIONED BY (carrier);
@@ -40,7 +38,6 @@ class KnownExportBugsTest extends S3TestBase {
     }
 
     @Test
-    @KnownBug(id = "lake-821", failure = "the struct without its excluded field")
     void icebergTableOmitsExcludedField() throws SQLException {
         execute("""
                 CREATE TABLE drivers (contact struct(city text, phone text));
@@ -52,7 +49,24 @@ class KnownExportBugsTest extends S3TestBase {
     }
 
     @Test
-    @KnownBug(id = "lake-821", failure = "the row without its excluded column")
+    void realAndByteaKeysAreExportedLikeOtherColumns() throws SQLException {
+        execute("""
+          CREATE TABLE t PARTITIONED BY (ratio, code) AS SELECT 1 AS id, 0.1::real AS ratio, 'a'::bytea AS code""");
+        createExternalCopy("t", "parquet", "");
+        assertThat(queryRows("SELECT count(*) FROM external_t JOIN t USING (ratio, code)"))
+                .containsExactly("1");
+    }
+
+    @Test
+    void icebergTableOmitsExcludedFieldsOfElementsAndMapValues() throws SQLException {
+        execute("""
+          CREATE TABLE t (stops struct(code int, driver struct(name text))[], tags map(text, struct(a int, b int)));
+          INSERT INTO t VALUES ('[{"code": 1, "driver": {"name": "x"}}]', '{"k": {"a": 2, "b": 3}}')""");
+        createExternalCopy("t", "iceberg", "WITH (exclude_columns = 'stops.driver,tags.value.a')");
+        assertThat(queryRows("TABLE external_t")).containsExactly("[{\"code\":1}]|{\"k\":{\"b\":3}}");
+    }
+
+    @Test
     void icebergTableOmitsExcludedColumnAfterRename() throws SQLException {
         execute("CREATE TABLE drivers AS SELECT 1 AS id, '123' AS ssn");
         createExternalCopy("drivers", "iceberg", "WITH (exclude_columns = 'ssn')");
@@ -65,7 +79,6 @@ class KnownExportBugsTest extends S3TestBase {
     }
 
     @Test
-    @KnownBug(id = "lake-823", failure = "the rows whose key is NULL")
     void exportedTextKeyIsNotInferredAsNull() throws SQLException {
         execute("""
                 CREATE TABLE t (id int, depot text) PARTITIONED BY (depot);
@@ -76,9 +89,7 @@ class KnownExportBugsTest extends S3TestBase {
                 .containsExactly("3");
     }
 
-    /** A stalled download ends after 12 s, so on a slow machine the local query may find a free one. */
     @Test
-    @KnownBug(id = "lake-826", failure = "the query of the local table", isIntermittent = true)
     void silentStoreDoesNotBlockOtherLocations() throws Exception {
         Path file = writeRows(0, 20_000);
         for (int index = 0; index < 4 * MAX_DOWNLOAD_COUNT; index++) {
