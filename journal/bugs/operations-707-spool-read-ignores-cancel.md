@@ -6,7 +6,7 @@
 
 **Cause.** The session's virtual thread read the spool file itself.
 
-**Fix.** Reads run on the pool `spool-read`, under the spool's watchdog. The session checks for cancellation while it waits.
+**Fix.** The reads of a result run on the pool `spool-read`, under the spool's watchdog. The session checks for cancellation while it waits. The retry of a `COPY` still reads its input directly; a first version changed that too, and failed `SlowFileCallTest`.
 
 **Cost.** One handover between threads per spooled batch. Not measured.
 

@@ -44,6 +44,9 @@ public final class CallBinder {
     private static final Set<String> NULL_IGNORING_FUNCTIONS =
             Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
+    private static final Set<String> SIZE_FUNCTIONS =
+            Set.of("pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_database_size");
+
     private CallBinder() {}
 
     static Expression bindCall(Scope scope, FunctionCall call) {
@@ -156,6 +159,18 @@ public final class CallBinder {
         }
         // A function that is defined in terms of others, as nullif and OVERLAPS are, may repeat an argument.
         Expression call = FunctionRegistry.resolveCall(name, arguments);
+        if (SIZE_FUNCTIONS.contains(name) && !scope.views().isEmpty() && call instanceof Call sizeCall) {
+            // Like a system table, a size shows only what the owners of the enclosing views may see.
+            List<Long> ownerIds = scope.views().stream()
+                    .map(view -> (long) view.getView().getOwnerId())
+                    .toList();
+            return FunctionRegistry.resolveCall(
+                    "$size_in_view",
+                    List.of(
+                            new Literal(ownerIds, DataType.ofArray(DataType.INTEGER)),
+                            new Literal(name, DataType.TEXT),
+                            sizeCall.arguments().getFirst()));
+        }
         IdentityHashMap<Expression, Integer> useCounts = new IdentityHashMap<>();
         arguments.forEach(argument -> useCounts.put(argument, 0));
         countUses(call, useCounts);

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The functions that read the session or its snapshot. Their signatures are declared in the function registry. */
 record CatalogFunctions(CatalogView catalog) {
     /** SET checks these against the roles or the transaction. */
-    private static final Set<Setting> STATEMENT_ONLY_SETTINGS =
-            Set.of(Setting.ROLE, Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY);
+    private static final Set<Setting> STATEMENT_ONLY_SETTINGS = Set.of(
+            Setting.ROLE, Setting.SESSION_AUTHORIZATION, Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY);
 
     @Nullable
     Object invokeFunction(String name, List<Object> arguments) {
@@ -30,6 +30,12 @@ record CatalogFunctions(CatalogView catalog) {
         }
         if (name.equals("row_security_active")) {
             return new PrivilegeFunctions(catalog).isRowSecurityActive(arguments.getFirst());
+        }
+        if (name.equals("$size_in_view")) {
+            List<Integer> ownerIds = ((List<?>) arguments.getFirst())
+                    .stream().map(id -> ((Long) id).intValue()).toList();
+            return new CatalogFunctions(catalog.withViewOwners(ownerIds))
+                    .invokeFunction((String) arguments.get(1), arguments.subList(2, 3));
         }
         if (arguments.isEmpty()) {
             return invokeWithoutArgument(name);

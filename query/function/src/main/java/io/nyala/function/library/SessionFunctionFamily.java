@@ -135,6 +135,10 @@ final class SessionFunctionFamily {
         declareDelegate(
                 "pg_table_size pg_relation_size pg_total_relation_size(regclass) int8",
                 "The bytes of one replica of a table's files.");
+        declareDelegate(
+                        "$size_in_view(int4[], text, N) int8 for regclass name oid",
+                        "The named size function, as the roles with these ids may see it too.")
+                .markInternal();
         declareDelegate("pg_database_size(N) int8 for name oid", "The bytes of one replica of all tables.");
     }
 

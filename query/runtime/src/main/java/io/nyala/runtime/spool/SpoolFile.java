@@ -1,7 +1,6 @@
 package io.nyala.runtime.spool;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Registration;
@@ -68,22 +67,6 @@ public final class SpoolFile implements AutoCloseable {
 
     /** @param expectedChecksum the result of computeChecksum for the range before it was written */
     public void readBytes(long position, byte[] bytes, int length, int expectedChecksum) {
-        Futures.awaitResult(startRead(position, bytes, length, expectedChecksum));
-    }
-
-    /** Like readBytes, without waiting. The result fails if the disk is blocked, and bytes may then still be written later. */
-    CompletableFuture<byte[]> startRead(long position, byte[] bytes, int length, int expectedChecksum) {
-        return directory
-                .getWatchdog()
-                .submitJob(
-                        () -> {
-                            readRange(position, bytes, length, expectedChecksum);
-                            return bytes;
-                        },
-                        directory.readExecutor);
-    }
-
-    private void readRange(long position, byte[] bytes, int length, int expectedChecksum) {
         synchronized (fileLock) {
             try (Registration _ = directory.getWatchdog().beginCall()) {
                 seekFile(position).readFully(bytes, 0, length);
@@ -95,6 +78,18 @@ public final class SpoolFile implements AutoCloseable {
                         SqlState.IO_ERROR, "cannot read from the spool directory: " + e.getMessage(), e);
             }
         }
+    }
+
+    /** Like readBytes, without waiting. The result fails if the disk is blocked, and bytes may then still be written later. */
+    CompletableFuture<byte[]> startRead(long position, byte[] bytes, int length, int expectedChecksum) {
+        return directory
+                .getWatchdog()
+                .submitJob(
+                        () -> {
+                            readBytes(position, bytes, length, expectedChecksum);
+                            return bytes;
+                        },
+                        directory.readExecutor);
     }
 
     /** Does not wait for a read or write that is in progress. */

@@ -76,6 +76,26 @@ class AccessPathTest extends ClientTestBase {
     }
 
     @Test
+    void viewShowsOnlyTheSizeThatItsOwnerMaySee() throws SQLException {
+        execute("ALTER TABLE bids ENABLE ROW LEVEL SECURITY", "GRANT SELECT, INSERT ON bids TO " + kimName);
+        query(kim, "CREATE FUNCTION get_size() RETURNS bigint RETURN pg_relation_size('bids')");
+        query(
+                kim,
+                "CREATE VIEW sizes AS SELECT pg_table_size('bids') AS direct, get_size() WHERE pg_database_size('nyala') > 0");
+        assertThat(query("SELECT pg_table_size('bids')")).doesNotContain("16");
+        assertThat(query("TABLE sizes")).containsExactly("16|16");
+        assertThat(query("SELECT pg_get_viewdef('sizes')").getFirst()).contains("pg_table_size(");
+    }
+
+    @Test
+    void functionCannotEndSetRole() throws SQLException {
+        execute("SET ROLE " + kimName);
+        assertFails("SELECT set_config('session_authorization', NULL, false)", "55P02");
+        assertThat(query("SELECT current_user")).containsExactly(kimName);
+        execute("RESET ROLE");
+    }
+
+    @Test
     void viewShowsTheStatementsOfItsOwnerToASuperuser() throws SQLException {
         query(kim, "CREATE VIEW statements AS SELECT user_name FROM system.queries");
         query(kim, "SELECT 1");
