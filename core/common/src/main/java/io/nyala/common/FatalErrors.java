@@ -1,5 +1,9 @@
 package io.nyala.common;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,14 +48,35 @@ public final class FatalErrors {
         };
     }
 
+    /** Returns an action like exitProcess that allocates nothing, since logging can take a minute while the heap is full. */
+    public static Runnable prepareExit(String cause) {
+        byte[] line = "ERROR FatalErrors - This node cannot work because %s, and exits%n"
+                .formatted(cause)
+                .getBytes(StandardCharsets.UTF_8);
+        FileOutputStream errorOutput = new FileOutputStream(FileDescriptor.err);
+        return () -> {
+            try {
+                errorOutput.write(line);
+            } catch (IOException _) {
+                // The exit status remains.
+            } finally {
+                haltIfEnabled();
+            }
+        };
+    }
+
     /** Halts without shutdown hooks, which would wait for the threads that have failed. */
     public static void exitProcess(String activity, Throwable cause) {
         try {
             LOG.error("This node cannot work after a failure in {}, and exits", activity, cause);
         } finally {
-            if (isExitEnabled) {
-                Runtime.getRuntime().halt(EXIT_STATUS);
-            }
+            haltIfEnabled();
+        }
+    }
+
+    private static void haltIfEnabled() {
+        if (isExitEnabled) {
+            Runtime.getRuntime().halt(EXIT_STATUS);
         }
     }
 }

@@ -56,8 +56,9 @@ final class HeapWatchdog {
     }
 
     private void watchCollector(GarbageCollectorMXBean collector) {
-        Error error = new OutOfMemoryError("full collections have taken over %d%% of the last %d s"
-                .formatted(Math.round(100 * MAX_COLLECTION_SHARE), windowMillis / 1000));
+        Runnable exit =
+                FatalErrors.prepareExit("its Java heap is full: collections have taken over %d%% of the last %d s"
+                        .formatted(Math.round(100 * MAX_COLLECTION_SHARE), windowMillis / 1000));
         long originNanos = System.nanoTime();
         while (!recordSample(
                 (System.nanoTime() - originNanos) / 1_000_000,
@@ -65,6 +66,6 @@ final class HeapWatchdog {
                 collector.getCollectionCount())) {
             LockSupport.parkNanos(windowMillis * 1_000_000 / POLLS_PER_WINDOW);
         }
-        FatalErrors.exitProcess("the Java heap", error);
+        exit.run();
     }
 }

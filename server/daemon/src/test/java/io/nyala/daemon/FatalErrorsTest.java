@@ -115,8 +115,7 @@ class FatalErrorsTest {
                 }
             }
             while (System.nanoTime() < endNanos) {
-                blocks.remove();
-                blocks.add(new byte[16 << 10]);
+                blocks.add(blocks.remove().clone());
             }
         }
 

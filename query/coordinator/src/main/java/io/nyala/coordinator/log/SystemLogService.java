@@ -116,7 +116,8 @@ public final class SystemLogService implements AutoCloseable {
         for (SystemLog log : logs) {
             LogRecorder recorder = recordersByName.get(log.name());
             if (recorder != null && !handOverSegments(recorder, deadlineNanos)) {
-                LOG.warn("This worker's latest records of system.{} are only on its disk", log.name());
+                LOG.atLevel(isRemoved() ? Level.WARN : Level.INFO)
+                        .log("This worker's latest records of system.{} are only on its disk", log.name());
             }
         }
     }
@@ -182,12 +183,19 @@ public final class SystemLogService implements AutoCloseable {
         }
     }
 
+    private boolean isRemoved() {
+        return services.metadata()
+                        .getSnapshot()
+                        .getWorkerLifecycle(transport.getLocalIdentity().name())
+                == WorkerLifecycle.REMOVED;
+    }
+
     /** Returns the other workers that can commit, as far as this one knows. */
     private List<WorkerInfo> listLoaders() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         String localName = transport.getLocalIdentity().name();
         // The catalog may have closed its connection to a removed worker.
-        boolean isRemoved = snapshot.getWorkerLifecycle(localName) == WorkerLifecycle.REMOVED;
+        boolean isRemoved = isRemoved();
         return services.membership().getView().getAvailableWorkers().stream()
                 .filter(worker -> snapshot.hasFeature(Feature.SYSTEM_LOGS)
                         && (isRemoved || services.metadata().isCatalogReachable())

@@ -12,9 +12,11 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.runtime.history.FinishedQuery;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
@@ -38,6 +40,10 @@ public final class Transaction {
     private final TemplateReads templateReads = new TemplateReads();
     private final SavepointStack savepoints = new SavepointStack();
     private final Deque<String> writeQueryIds = new ArrayDeque<>();
+
+    /** For each of writeQueryIds but the last, when the next one began. */
+    private final LongArrayFIFOQueue writeEndNanos = new LongArrayFIFOQueue();
+
     private int statementCount;
     private long pinnedMicros;
     private boolean isBlock;
@@ -224,8 +230,13 @@ public final class Transaction {
         producer.beginWrite(labels.hasPermanentWrite());
         labels.beginStatement(statement);
         writeQueryIds.add(queryId);
-        if (writeQueryIds.size() > QueryHistory.RECENT_QUERY_COUNT) {
+        if (writeQueryIds.size() > 1) {
+            writeEndNanos.enqueue(System.nanoTime());
+        }
+        while (writeQueryIds.size() > QueryHistory.RECENT_QUERY_COUNT
+                && System.nanoTime() - writeEndNanos.firstLong() > FinishedQuery.COMMIT_TIMEOUT.toNanos()) {
             writeQueryIds.remove();
+            writeEndNanos.dequeueLong();
         }
     }
 

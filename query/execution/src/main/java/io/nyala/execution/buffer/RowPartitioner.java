@@ -1,9 +1,11 @@
 package io.nyala.execution.buffer;
 
+import io.nyala.common.NyalaException;
 import io.nyala.execution.batch.BatchBuffer;
 import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.KeyHasher;
+import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
@@ -133,7 +135,22 @@ public final class RowPartitioner implements AutoCloseable {
                 byteCount += bufferBytes;
             }
         }
-        reservation.setBytes(byteCount);
+        if (!tryRetain(byteCount)) {
+            flushPartitions();
+            reservation.setBytes(0);
+        }
+    }
+
+    /** Charges the buffers, and returns whether the query's limit has room for them. They only make the emitted batches larger. */
+    private boolean tryRetain(long byteCount) {
+        try {
+            reservation.setBytes(byteCount);
+        } catch (MemoryContentionException e) {
+            throw e;
+        } catch (NyalaException _) {
+            return false;
+        }
+        return !context.memory().isNearLimit();
     }
 
     /** Emits every buffered row. */

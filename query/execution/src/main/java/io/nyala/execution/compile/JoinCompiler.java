@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** Compiles a Join: pipelines that fill a JoinBuild, a probe in each pipeline of the left input, and runtime filters. */
 final class JoinCompiler {
@@ -52,9 +53,11 @@ final class JoinCompiler {
         if (buildInput != null) {
             build.scheduleBuild(buildInput.pipelines());
         }
-        for (Pipeline pipeline : probe.pipelines()) {
-            pipeline.addDependency(build.getReadyFuture());
-            pipeline.addStopCondition(() -> dropsUnmatchedRows && build.isEmpty());
+        context.checkCancellation();
+        Pipeline.addDependency(probe.pipelines(), build.getReadyFuture());
+        if (dropsUnmatchedRows) {
+            BooleanSupplier isBuildEmpty = build::isEmpty;
+            probe.pipelines().forEach(pipeline -> pipeline.addStopCondition(isBuildEmpty));
         }
 
         JoinLayout layout = new JoinLayout(
@@ -66,7 +69,8 @@ final class JoinCompiler {
                         : List.of());
         JoinProbe joinProbe =
                 compiler.group.registerResource(new JoinProbe(layout, build, buildInput != null, context));
-        probe.pipelines().forEach(pipeline -> pipeline.addOmissionCondition(joinProbe::hasFinalOutput));
+        BooleanSupplier hasFinalOutput = joinProbe::hasFinalOutput;
+        probe.pipelines().forEach(pipeline -> pipeline.addOmissionCondition(hasFinalOutput));
         RowStream stream = addFinalOutput(
                 compiler,
                 probe.addOperator(joinProbe::createOperator, context.statistics(), layout.getOutputColumns()),
@@ -97,9 +101,10 @@ final class JoinCompiler {
             boolean hasBuildOutput,
             PlanNodeContext context) {
         Pipeline finalPipeline = compiler.openStreamAfter(
-                        stream.getCompletionFuture(), probe::createFinalOutput, context, stream.columns())
+                        Pipeline.READY, probe::createFinalOutput, context, stream.columns())
                 .pipelines()
                 .getFirst();
+        finalPipeline.followPipelines(stream.pipelines());
         finalPipeline.addStopCondition(() -> !probe.hasFinalOutput());
         List<Pipeline> pipelines = new ArrayList<>(stream.pipelines());
         pipelines.add(finalPipeline);

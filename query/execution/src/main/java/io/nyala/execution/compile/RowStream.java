@@ -21,9 +21,7 @@ import java.util.function.Supplier;
  */
 record RowStream(List<Pipeline> pipelines, List<Column> columns, boolean isGenerated) {
     RowStream addOperator(Supplier<Operator> factory, NodeStatistics statistics, List<Column> outputs) {
-        for (Pipeline pipeline : pipelines) {
-            pipeline.addOperator(factory, statistics);
-        }
+        Pipeline.addOperator(pipelines, factory, statistics);
         return new RowStream(pipelines, outputs, isGenerated);
     }
 
@@ -41,8 +39,6 @@ record RowStream(List<Pipeline> pipelines, List<Column> columns, boolean isGener
     }
 
     CompletableFuture<Void> getCompletionFuture() {
-        CompletableFuture<?>[] futures = new CompletableFuture<?>[pipelines.size()];
-        Arrays.setAll(futures, index -> pipelines.get(index).getCompletionFuture());
-        return CompletableFuture.allOf(futures);
+        return Pipeline.combineCompletions(pipelines);
     }
 }

@@ -13,6 +13,9 @@ final class MemoryAccount {
     /** Working sets are granted while the pinned bytes stay below this share of limitBytes. */
     private static final double GRANTED_SHARE = 0.6;
 
+    /** Above this share of limitBytes in pinned bytes, buffers that can be emptied must leave the rest to what cannot. */
+    private static final double NEAR_LIMIT_SHARE = 0.8;
+
     final long limitBytes;
     long reservedBytes;
 
@@ -28,6 +31,10 @@ final class MemoryAccount {
 
     long getPinnedBytes() {
         return reservedBytes - revocableBytes;
+    }
+
+    boolean isNearLimit() {
+        return getPinnedBytes() > NEAR_LIMIT_SHARE * (double) limitBytes;
     }
 
     long getGrantLimitBytes() {

@@ -216,6 +216,7 @@ public final class MemoryPool {
             isUnderPressure = account.getGrantableBytes() < 0;
             hasRevocations = account.revokingBytes > 0;
             query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;
+            query.isNearLimit = query.account.isNearLimit();
         }
         actions.forEach(Runnable::run);
         return true;

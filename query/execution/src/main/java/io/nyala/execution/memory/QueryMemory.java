@@ -35,6 +35,7 @@ public final class QueryMemory implements AutoCloseable {
     boolean isEvicted;
     boolean isClosed;
     volatile boolean exceedsGrantLimit;
+    volatile boolean isNearLimit;
     private final AtomicReference<CompletableFuture<?>> exclusiveSteps = new AtomicReference<>(MemoryPool.READY);
     private final AtomicInteger activeInstanceCount = new AtomicInteger();
     private final PageAllowance pageAllowance = new PageAllowance(this);
@@ -119,6 +120,11 @@ public final class QueryMemory implements AutoCloseable {
     /** Whether the query or the pool has pinned so much that buffers should shrink. Takes no lock. */
     public boolean isUnderPressure() {
         return exceedsGrantLimit || pool.isUnderPressure();
+    }
+
+    /** Whether the query has pinned nearly all of its own limit. Takes no lock. */
+    public boolean isNearLimit() {
+        return isNearLimit;
     }
 
     /**

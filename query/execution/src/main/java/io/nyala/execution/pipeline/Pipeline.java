@@ -35,6 +35,8 @@ public final class Pipeline {
     private final AtomicBoolean isSourceClosed = new AtomicBoolean();
     private final InstanceCounts instanceCounts;
     private @Nullable Runnable fullOutputListener;
+    private boolean hasPredecessor;
+    private boolean hasSuccessor;
 
     @GuardedBy("this")
     private int startedInstanceCount;
@@ -57,7 +59,37 @@ public final class Pipeline {
     }
 
     public void addOperator(Supplier<Operator> factory, NodeStatistics statistics) {
-        stages.add(new Stage(factory, statistics));
+        addOperator(List.of(this), factory, statistics);
+    }
+
+    public static void addOperator(List<Pipeline> pipelines, Supplier<Operator> factory, NodeStatistics statistics) {
+        Stage stage = new Stage(factory, statistics);
+        pipelines.forEach(pipeline -> pipeline.stages.add(stage));
+    }
+
+    /**
+     * Makes this pipeline start once all of predecessors have completed. Each join of a chain adds such a pipeline, so the
+     * methods for lists of pipelines skip what this order implies. A list must have this one and predecessors, or neither.
+     */
+    public void followPipelines(List<Pipeline> predecessors) {
+        addDependency(combineCompletions(predecessors));
+        hasPredecessor = !predecessors.isEmpty();
+        predecessors.forEach(pipeline -> pipeline.hasSuccessor = true);
+    }
+
+    /** Returns a future that completes when all of pipelines have. */
+    public static CompletableFuture<Void> combineCompletions(List<Pipeline> pipelines) {
+        return CompletableFuture.allOf(pipelines.stream()
+                .filter(pipeline -> !pipeline.hasSuccessor)
+                .map(Pipeline::getCompletionFuture)
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Makes all of pipelines start after dependency. */
+    public static void addDependency(List<Pipeline> pipelines, CompletableFuture<?> dependency) {
+        pipelines.stream()
+                .filter(pipeline -> !pipeline.hasPredecessor)
+                .forEach(pipeline -> pipeline.addDependency(dependency));
     }
 
     public void addDependency(CompletableFuture<?> dependency) {

@@ -64,6 +64,11 @@ public final class Expressions {
         return nodeCount;
     }
 
+    /** Whether a path from expression to a leaf has more than maxDepth nodes. */
+    public static boolean exceedsDepth(Expression expression, int maxDepth) {
+        return maxDepth == 0 || expression.getChildren().stream().anyMatch(child -> exceedsDepth(child, maxDepth - 1));
+    }
+
     /** Flattens nested ANDs. TRUE has no conjuncts. */
     public static List<Expression> splitConjuncts(Expression condition) {
         if (condition instanceof And and) {

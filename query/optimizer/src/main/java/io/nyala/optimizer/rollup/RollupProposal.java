@@ -29,6 +29,9 @@ import java.util.stream.Stream;
 
 /** Derives the automatic rollup for an aggregate. Queries that differ only in the constants of their conditions get the same one. */
 final class RollupProposal {
+    /** Ordering expressions by their text takes time in proportion to their size times their depth. */
+    private static final int MAX_EXPRESSION_DEPTH = 100;
+
     private final FactPath path;
     private final PlanningContext context;
     private final Set<Column> partitionColumns = new HashSet<>();
@@ -43,6 +46,18 @@ final class RollupProposal {
                 .flatMap(scan -> scan.columns().stream())
                 .filter(column -> column.partitionKeyIndex() >= 0)
                 .forEach(column -> partitionColumns.add((Column) path.inlineExpression(column.column())));
+    }
+
+    /** Whether createDefinition may be called. */
+    boolean isShallow(Grouping grouping) {
+        return Stream.of(
+                        path.listScanConjuncts().stream(),
+                        path.operators.stream().flatMap(node -> NodeExpressions.getExpressions(node).stream()),
+                        grouping.listInputKeys().stream(),
+                        grouping.sets().calls().stream()
+                                .flatMap(call -> path.createMeasure(call).listExpressions().stream()))
+                .flatMap(expressions -> expressions)
+                .noneMatch(expression -> Expressions.exceedsDepth(expression, MAX_EXPRESSION_DEPTH));
     }
 
     RollupDefinition createDefinition(Grouping grouping) {

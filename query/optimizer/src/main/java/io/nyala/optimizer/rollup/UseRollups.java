@@ -123,7 +123,11 @@ public final class UseRollups implements OptimizerRule {
     }
 
     private boolean tryPropose(FactPath path, Grouping grouping) {
-        RollupDefinition definition = new RollupProposal(path, state.context()).createDefinition(grouping);
+        RollupProposal proposal = new RollupProposal(path, state.context());
+        if (!proposal.isShallow(grouping)) {
+            return false;
+        }
+        RollupDefinition definition = proposal.createDefinition(grouping);
         try {
             if ((path.hidesRows() && !RollupProposal.isLeakproof(definition)) || !isWorthwhile(path, definition)) {
                 return false;

@@ -18,7 +18,7 @@ public final class FinishedQuery {
     private static final Duration LATE_REPORT_TIMEOUT = Duration.ofSeconds(1);
 
     /** A write of a longer transaction is recorded without the outcome of its commit. */
-    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(20);
+    public static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(20);
 
     private static final int MAX_PROFILE_LINE_COUNT = 200;
     private static final int OVERHEAD_BYTES = 500;

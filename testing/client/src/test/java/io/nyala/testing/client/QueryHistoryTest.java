@@ -3,8 +3,10 @@ package io.nyala.testing.client;
 import static io.nyala.testing.client.ClientTestBase.assertFails;
 import static io.nyala.testing.client.ClientTestBase.query;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.VersionedFile;
+import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.proto.LogRecords;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryRecord;
@@ -92,6 +94,28 @@ class QueryHistoryTest {
                         admin,
                         "SELECT scanned_row_count, profile LIKE '%Scan%rows=%'" + rows + " AND state = 'finished'"))
                 .containsExactlyInAnyOrder("7|t", "8|t");
+    }
+
+    @Test
+    void profileOfADeepExpressionIsRecordedAndSoAreLaterStatements() throws SQLException {
+        String sum = "(".repeat(8) + "id" + (" + id".repeat(900) + ")").repeat(8);
+        query(admin, "SELECT 1 AS deepest, max(" + sum + ") FROM t");
+        query(admin, "SELECT 2 AS deepest FROM t");
+
+        assertThat(query(admin, "SELECT profile LIKE '%Scan%'" + waitForRows("deepest", 2)))
+                .containsExactly("t", "t");
+    }
+
+    @Test
+    void failedCommitMarksMoreWritesThanTheRecentStatementsHold() throws SQLException {
+        query(admin, "CREATE TABLE scans (id int)");
+        query(admin, "BEGIN");
+        query(admin, "INSERT INTO scans SELECT 1 AS displaced");
+        query(admin, "INSERT INTO scans VALUES (2);".repeat(QueryHistory.RECENT_QUERY_COUNT));
+        cluster.executeSql(1, "DROP TABLE scans");
+        assertThatThrownBy(() -> query(admin, "COMMIT")).isInstanceOf(SQLException.class);
+
+        assertThat(query(admin, "SELECT state" + waitForRows("displaced", 1))).containsExactly("failed");
     }
 
     @Test

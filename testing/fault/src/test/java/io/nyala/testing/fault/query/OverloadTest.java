@@ -248,6 +248,17 @@ class OverloadTest {
         }
     }
 
+    /** The buffers that partition the inputs would together exceed the limit. */
+    @Test
+    void aSpillingJoinShrinksItsBuffersAtTheMemoryLimit() throws SQLException {
+        cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
+        try (Connection analyst = logInAnalyst()) {
+            LocalCluster.executeSql(analyst, "SET instances_per_node = 8");
+            assertThat(queryValue(analyst, "SELECT count(*) FROM facts FULL JOIN facts AS other USING (note)"))
+                    .isEqualTo("1000000");
+        }
+    }
+
     /** The table of the optional filter below the window would need more than the limit. */
     @Test
     void theLatestRowPerKeySpillsAtTheMemoryLimit() throws SQLException {

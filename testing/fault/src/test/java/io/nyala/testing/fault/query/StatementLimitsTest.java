@@ -116,6 +116,25 @@ class StatementLimitsTest {
         assertThat(cluster.executeSql(0, sql)).containsExactly(List.of("10"));
     }
 
+    /** The other worker decodes and compiles the chain too, and several attempts fit the heap. */
+    @Test
+    void longChainOfOuterJoinsRunsOnBothWorkers() throws SQLException {
+        cluster.executeSql(0, """
+                CREATE TABLE facts PARTITIONED BY (part) AS
+                SELECT id, id % 1000 AS code, id % 4 AS part FROM generate_series(1, 400000) AS series (id)""");
+        String sql = "SELECT count(*) FROM facts%s WHERE facts.id %% 100000 = 77 AND %s"
+                .formatted(
+                        joinParts(900, "", index -> " LEFT JOIN d t%1$d ON t%1$d.id = facts.code".formatted(index)),
+                        joinParts(900, " AND ", index -> "t%d.name IS NULL".formatted(index)));
+        try (Connection connection = cluster.openConnection(0)) {
+            LocalCluster.executeSql(connection, "SET node_opening_micros = 0; SET statement_timeout = '200s'");
+
+            assertThat(LocalCluster.executeSql(connection, sql)).containsExactly(List.of("4"));
+        }
+        cluster.getWorkerNames()
+                .forEach(name -> assertThat(cluster.readLog(name)).doesNotContain("OutOfMemoryError"));
+    }
+
     /** Each syntax tree takes about 8 MB. */
     @Test
     void openCursorsRetainOnlyTheirRows() throws SQLException {
