@@ -71,8 +71,8 @@ public final class ExpressionBinder {
     private static final Literal UNTYPED_NULL = new Literal(null, DataType.UNKNOWN);
     private static final Set<String> CODE_POINT_COLLATIONS = Set.of("default", "C", "POSIX", "ucs_basic");
 
-    /** A node of the syntax tree, which may be that of a view, and its expression. */
-    private static final long BYTES_PER_EXPRESSION = 160;
+    /** An expression, and its copies in the optimized plan. */
+    private static final long BYTES_PER_EXPRESSION = 100;
 
     private ExpressionBinder() {}
 

@@ -147,7 +147,10 @@ public final class SqlFunctionBinder {
                 new Scope(scope.state(), scope.views(), null, parameters, scope.clause(), scope.calls(), Map.of());
         try {
             Expression body = ExpressionBinder.bindAsType(
-                    bodyScope, SqlParser.parseExpression(function.bodyText()), function.returnType(), "RETURN");
+                    bodyScope,
+                    SqlParser.parseExpression(scope.state().reserveSyntaxTree(function.bodyText())),
+                    function.returnType(),
+                    "RETURN");
             SourceMap sourceMap = scope.findSourceMap();
             if (sourceMap != null) {
                 sourceMap.findLiteralCasts(body);

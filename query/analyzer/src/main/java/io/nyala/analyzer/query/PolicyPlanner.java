@@ -201,8 +201,9 @@ public final class PolicyPlanner {
         Scope policyScope =
                 Scope.createRoot(scope.state(), views).createChild(createNamespace(row, expansion), Clause.WHERE);
         try {
-            Query.SelectBlock select = (Query.SelectBlock)
-                    SqlParser.parseQuery(expansion.getQueryText()).body();
+            Query.SelectBlock select =
+                    (Query.SelectBlock) SqlParser.parseQuery(scope.state().reserveSyntaxTree(expansion.getQueryText()))
+                            .body();
             Expression condition =
                     ExpressionBinder.bindCondition(policyScope, Objects.requireNonNull(select.where()), "POLICY");
             LiteralBinder literals = expansion.getLiteralBinder();

@@ -293,7 +293,9 @@ public final class RelationResolver {
         Scope viewScope = Scope.createRoot(scope.state(), views);
         try {
             QueryPlan plan = QueryAnalyzer.analyzeQuery(
-                    viewScope, SqlParser.parseQuery(views.getLast().getQueryText()));
+                    viewScope,
+                    SqlParser.parseQuery(
+                            scope.state().reserveSyntaxTree(views.getLast().getQueryText())));
             List<DataType> types = new ArrayList<>();
             for (var column : nestedView.getColumns()) {
                 // The type of a table's whole row follows the table.

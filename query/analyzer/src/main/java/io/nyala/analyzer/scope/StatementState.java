@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What the analysis of one statement accumulates across all its query levels. */
 public final class StatementState {
+    private static final long TREE_BYTES_PER_CHARACTER = 16;
+
     private final AnalysisContext context;
     private final ParameterTypes parameters;
     private final Placeholders placeholders = new Placeholders();
@@ -127,6 +129,12 @@ public final class StatementState {
     /** Returns the binder of the literals in the statement's own text. */
     LiteralBinder getLiteralBinder() {
         return literalBinder;
+    }
+
+    /** Waits for the memory of the syntax tree of text, a stored definition that is about to be parsed, and returns text. */
+    public String reserveSyntaxTree(String text) {
+        getContext().evaluationContext().monitor().reservePlanBytes(TREE_BYTES_PER_CHARACTER * text.length());
+        return text;
     }
 
     public AnalysisContext getContext() {

@@ -172,9 +172,9 @@ class SessionHeapTest {
     private void checkHeap() throws IOException, InterruptedException {
         // Sessions only add charges meanwhile, so the charges are read last.
         long addedBytes = measureLiveHeap() - idleHeapBytes;
-        assertThat((addedBytes - readChargedBytes()) / SESSION_COUNT)
-                .as("the uncharged bytes per session")
-                .isLessThan(MAX_UNCHARGED_BYTES_PER_SESSION);
+        long unchargedBytes = (addedBytes - readChargedBytes()) / SESSION_COUNT;
+        System.out.printf("%d uncharged bytes per session%n", unchargedBytes);
+        assertThat(unchargedBytes).as("the uncharged bytes per session").isLessThan(MAX_UNCHARGED_BYTES_PER_SESSION);
     }
 
     private static int countSessions(String condition) throws SQLException {
