@@ -169,12 +169,13 @@ class SessionHeapTest {
         assertThat(cluster.executeSql(0, "SELECT * FROM notes")).hasSize(2000);
     }
 
-    private void checkHeap() throws IOException, InterruptedException {
-        // Sessions only add charges meanwhile, so the charges are read last.
-        long addedBytes = measureLiveHeap() - idleHeapBytes;
-        long unchargedBytes = (addedBytes - readChargedBytes()) / SESSION_COUNT;
-        System.out.printf("%d uncharged bytes per session%n", unchargedBytes);
-        assertThat(unchargedBytes).as("the uncharged bytes per session").isLessThan(MAX_UNCHARGED_BYTES_PER_SESSION);
+    /** Batches on their way to the spool's file, and records on their way to the history, are uncharged for a moment. */
+    private void checkHeap() {
+        waitUntil("each session holds less than %d uncharged bytes".formatted(MAX_UNCHARGED_BYTES_PER_SESSION), () -> {
+            long unchargedBytes = (measureLiveHeap() - idleHeapBytes - readChargedBytes()) / SESSION_COUNT;
+            System.out.printf("%d uncharged bytes per session%n", unchargedBytes);
+            return unchargedBytes < MAX_UNCHARGED_BYTES_PER_SESSION;
+        });
     }
 
     private static int countSessions(String condition) throws SQLException {
