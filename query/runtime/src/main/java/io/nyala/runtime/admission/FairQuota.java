@@ -5,7 +5,6 @@ import io.nyala.execution.memory.MemoryQuota;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +14,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A quota for which sessions wait, also while they hold a part of it. A group gets more only while it holds no more than is free,
- * so its backlog leaves room for the others. One account at a time may exceed the limit, so that neither a request above the
+ * or a few times that for a small request, so its backlog leaves room for other groups and for its own smaller requests. One account at a time may exceed the limit, so that neither a request above the
  * limit nor accounts that all wait for each other stop. Thread-safe. See journal/session-memory.md.
  */
 public final class FairQuota {
     /** The limit is exceeded only while the accounts that do not wait hold at most this share of it. */
     private static final int OVERDRAFT_DIVISOR = 4;
+
+    /** A request of this share of the limit, or more, is granted only while its group holds no more than is free. */
+    private static final double LARGE_REQUEST_SHARE = 1.0 / 16;
+
+    /** For the smallest requests. So one group leaves at least a fifth of the limit, less its last request. */
+    private static final double MAX_HELD_PER_FREE_BYTE = 4;
 
     /** The bytes of one session. The monitor of the FairQuota guards its fields. */
     public final class Account {
@@ -114,7 +119,7 @@ public final class FairQuota {
         grants.forEach(grant -> grant.complete(null));
     }
 
-    /** Within a group, the accounts that hold bytes go first, and otherwise the order is that of arrival. */
+    /** Within a group, the accounts that hold bytes go first, and otherwise only a request of at most half the size overtakes. */
     @GuardedBy("this")
     private List<CompletableFuture<Void>> grantRequests() {
         List<CompletableFuture<Void>> grants = new ArrayList<>();
@@ -126,19 +131,23 @@ public final class FairQuota {
         }
         List<Account> candidates = new ArrayList<>(waiters);
         candidates.sort(Comparator.comparing(account -> account.heldBytes == 0));
-        Set<Integer> blockedGroupIds = new HashSet<>();
+        Map<Integer, Long> minBlockedBytesByGroupId = new HashMap<>();
         for (Account account : candidates) {
             long freeBytes = getLimitBytes() - usedBytes;
             long groupBytes = bytesByGroupId.getOrDefault(account.groupId, 0L);
+            long totalBytes = account.heldBytes + account.requestedBytes;
+            Long minBlockedBytes = minBlockedBytesByGroupId.get(account.groupId);
             boolean isGranted;
             if (account == overdrawnAccount) {
                 isGranted = true;
-            } else if (!account.isUrgent && blockedGroupIds.contains(account.groupId)) {
+            } else if (!account.isUrgent && minBlockedBytes != null && totalBytes > minBlockedBytes / 2) {
                 isGranted = false;
             } else if (account.requestedBytes <= freeBytes) {
                 isGranted = account.isUrgent
-                        || groupBytes - account.heldBytes <= freeBytes
-                        || groupBytes == waitingBytesByGroupId.getOrDefault(account.groupId, 0L);
+                        || (double) (groupBytes - account.heldBytes)
+                                <= getHeldPerFreeByte(totalBytes, freeBytes) * (double) freeBytes
+                        || (minBlockedBytes == null
+                                && groupBytes == waitingBytesByGroupId.getOrDefault(account.groupId, 0L));
             } else {
                 isGranted = overdrawnAccount == null && usedBytes - waitingBytes <= getLimitBytes() / OVERDRAFT_DIVISOR;
                 overdrawnAccount = isGranted ? account : overdrawnAccount;
@@ -150,10 +159,19 @@ public final class FairQuota {
                 addBytes(account, account.requestedBytes);
                 grants.add(account.grantFuture);
             } else {
-                blockedGroupIds.add(account.groupId);
+                minBlockedBytesByGroupId.merge(account.groupId, totalBytes, Math::min);
             }
         }
         return grants;
+    }
+
+    private double getHeldPerFreeByte(long totalBytes, long freeBytes) {
+        // Several backlogs would otherwise leave too little for other groups.
+        if ((double) freeBytes * (1 + MAX_HELD_PER_FREE_BYTE) < (double) getLimitBytes()) {
+            return 1;
+        }
+        double largeBytes = LARGE_REQUEST_SHARE * (double) getLimitBytes();
+        return Math.clamp(Math.sqrt(largeBytes / (double) Math.max(1, totalBytes)), 1, MAX_HELD_PER_FREE_BYTE);
     }
 
     private void addBytes(Account account, long deltaBytes) {

@@ -11,6 +11,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FairQuotaTest {
     private static final long LIMIT_BYTES = 1000;
@@ -30,6 +32,20 @@ class FairQuotaTest {
         assertThat(quota.openAccount().growTo(50, 4, false)).isDone();
         assertThat(quota.openAccount().growTo(50, 1, true)).isDone();
         assertThat(pool.getReservedBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
+    }
+
+    /** The holders may wait for a lock, or for a client that has stopped reading. */
+    @ParameterizedTest
+    @ValueSource(longs = {15, 50, 280})
+    void aBacklogLeavesRoomForMuchSmallerRequestsOfItsOwnGroup(long backlogBytes) {
+        List<CompletableFuture<Void>> backlog = Stream.generate(
+                        () -> quota.openAccount().growTo(backlogBytes, 1, false))
+                .limit(200)
+                .toList();
+
+        assertThat(backlog.getLast()).isNotDone();
+        assertThat(quota.openAccount().growTo(3, 1, false)).isDone();
+        assertThat(quota.openAccount().growTo(LIMIT_BYTES / 4, 2, false)).isDone();
     }
 
     @Test
