@@ -90,7 +90,8 @@ class SameClusterRestoreTest {
             Path hiddenFiles = Files.move(files, backups.directory().resolveSibling("hidden"));
             cluster.nodes().startAllNodes();
 
-            assertThat(cluster.query("SELECT table_name FROM system.files WHERE '(backup)' = ANY (replicas)"))
+            assertThat(cluster.query("SELECT table_name FROM " + StorageCluster.USER_FILES
+                            + " WHERE '(backup)' = ANY (replicas)"))
                     .as("the files that only the backup has")
                     .containsExactly("orders");
             assertThat(backups.listFiles("restores")).hasSize(1);
