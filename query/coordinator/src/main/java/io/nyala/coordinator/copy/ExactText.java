@@ -64,7 +64,10 @@ public final class ExactText {
     /** The parser reads 1,5 hours as two fields. */
     private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d,\\d");
 
-    /** As an interval the parser reads it as seconds, and with a point as a date it reads a year and its day. */
+    /** As a date the parser reads it as a year and its day. */
+    private static final Pattern FRACTIONAL_NUMBER = Pattern.compile("\\s*[-+]?\\d+[.,]\\d*\\s*");
+
+    /** As an interval the parser reads it as seconds. */
     private static final Pattern PLAIN_NUMBER = Pattern.compile("\\s*[-+]?(\\d+\\.?\\d*|\\.\\d+)\\s*");
 
     private ExactText() {}
@@ -157,7 +160,7 @@ public final class ExactText {
     private static boolean isExactTimestamp(String text, long utcMicros) {
         if (!FULL_YEAR.matcher(text).find()) {
             throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "date \"" + text + "\" has no four-digit year");
-        } else if (text.indexOf('.') >= 0 && PLAIN_NUMBER.matcher(text).matches()) {
+        } else if (FRACTIONAL_NUMBER.matcher(text).matches()) {
             throw new NyalaException(
                             SqlState.INVALID_DATETIME_FORMAT,
                             "\"" + text + "\" could be a spreadsheet's count of days, or a year and its day")

@@ -11,13 +11,10 @@ import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
 final class CsvRowEncoder {
-    /** Base64 or hexadecimal digits. Other text is in PostgreSQL's escape format. */
-    private static final Pattern ENCODED_BYTES = Pattern.compile("[-+/\\w\\r\\n]+={0,2}\\s*");
 
     private static final String QUOTED_NULL_HINT = "Use --quoted-null TEXT or --quoted-null NULL.";
 
@@ -37,7 +34,7 @@ final class CsvRowEncoder {
     private final TextNotation notation;
     private final JsonValueFormatter nestedFormatter;
     private final DecimalPointEvidence decimalPoints;
-    private final boolean allowsRounding;
+
     private final List<Source> sources = new ArrayList<>();
     private final boolean hasTypedField;
     private volatile boolean hasQuotedNull;
@@ -48,9 +45,9 @@ final class CsvRowEncoder {
         this.layout = layout;
         this.options = options;
         notation = options.getNotation();
-        nestedFormatter = new JsonValueFormatter(options, table.coverage());
+        nestedFormatter = new JsonValueFormatter(options, table, true);
         decimalPoints = new DecimalPointEvidence(options, layout.delimiter());
-        allowsRounding = table.allowsRounding();
+
         Map<Column, Integer> indexes = table.matchNames(layout.names());
         for (Column column : table.columns()) {
             TypeKind kind = column.type().kind();
@@ -119,13 +116,8 @@ final class CsvRowEncoder {
         DataType type = column.type();
         if (type.isNested()) {
             return nestedFormatter.formatNestedText(column.name(), type, text);
-        } else if (type.kind() == TypeKind.ARRAY) {
-            return nestedFormatter.formatArrayText(type, text);
-        } else if (type.kind() == TypeKind.BYTEA
-                && !allowsRounding
-                && ENCODED_BYTES.matcher(text).matches()) {
-            throw JsonValueFormatter.createBinaryError();
         }
+        nestedFormatter.checkBytes(type, text);
         return notation.normalizeValue(type, text);
     }
 

@@ -44,7 +44,7 @@ final class JsonUpload {
         this.table = table;
         this.options = options;
         this.progress = progress;
-        formatter = new JsonValueFormatter(options, table.coverage());
+        formatter = new JsonValueFormatter(options, table, false);
     }
 
     /** Returns the number of rows. */

@@ -4,21 +4,25 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.inference.TextNotation;
-import io.nyala.storage.importing.ColumnCoverage;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Names;
 import io.nyala.vector.type.TypeKind;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Rewrites JSON values in the server's notation. The rules of a column also hold for each field, element and map entry. Thread-safe. */
-record JsonValueFormatter(CsvOptions options, ColumnCoverage coverage) {
+record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) {
+    /** Base64 or hexadecimal digits. Other text of a CSV file is in PostgreSQL's escape format. */
+    private static final Pattern ENCODED_BYTES = Pattern.compile("[-+/\\w\\r\\n]+={0,2}\\s*");
+
     private static final Set<TypeKind> UNIT_KINDS =
             EnumSet.of(TypeKind.INTERVAL, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
 
@@ -37,7 +41,8 @@ record JsonValueFormatter(CsvOptions options, ColumnCoverage coverage) {
             return formatArray(value.listMembers().stream()
                     .map(element -> formatField(path, type.getElementType(), element.value())));
         } else if (type.kind() == TypeKind.ARRAY) {
-            return formatArrayText(type, value.text());
+            checkBytes(type, value.text());
+            return value.text();
         }
         return formatScalar(type, value);
     }
@@ -49,18 +54,35 @@ record JsonValueFormatter(CsvOptions options, ColumnCoverage coverage) {
         return token == null ? text : formatMember(path, type, new JsonRecords.Value(token, text));
     }
 
-    /** Returns the input text of an array of scalars for one in PostgreSQL's notation. */
-    String formatArrayText(DataType type, String text) {
-        List<?> elements = (List<?>) ExactText.parseValue(DataType.ofArray(DataType.TEXT), text);
-        return formatArray(elements.stream()
-                .map(element -> element instanceof String field && !options.nullMarkers.contains(field)
-                        ? formatString(type.getElementType(), field)
-                        : null));
+    /** Throws if text is a bytea, or an array of them in PostgreSQL's notation, that could be Base64. */
+    void checkBytes(DataType type, String text) {
+        if (type.kind() == TypeKind.ARRAY && type.getElementType().kind() == TypeKind.BYTEA) {
+            for (Object element : (List<?>) ExactText.parseValue(DataType.ofArray(DataType.TEXT), text)) {
+                checkBytes(DataType.BYTEA, Objects.toString(element, ""));
+            }
+        } else if (type.kind() == TypeKind.BYTEA
+                && (isCsv
+                        ? !table.allowsRounding() && ENCODED_BYTES.matcher(text).matches()
+                        : !text.isEmpty() && !text.startsWith("\\x"))) {
+            throw new NyalaException(
+                            SqlState.INVALID_TEXT_REPRESENTATION,
+                            "a string that does not start with \\x could be Base64 or text")
+                    .withHint("Load it into a text column, and convert that with decode or convert_to.");
+        }
+    }
+
+    /** In a CSV file, quotes make a NULL marker text, and a JSON string has them. */
+    private boolean isMissingMember(DataType type, JsonRecords.Value value) {
+        boolean isText =
+                type.kind().isCharacter() || type.kind() == TypeKind.BYTEA || type.kind() == TypeKind.INTERNAL_CHAR;
+        boolean keepsMarker =
+                isCsv && (type.kind().isJson() || (isText && options.quotedNull != CsvOptions.QuotedNull.NULL));
+        return keepsMarker ? value.isNull() : value.isMissing(options);
     }
 
     /** Returns the JSON that NestedText reads as value. It leaves a value of the wrong shape to that parser's error. */
     private String formatMember(String path, DataType type, JsonRecords.Value value) {
-        if (value.isMissing(options)) {
+        if (isMissingMember(type, value)) {
             return value.isNull() ? value.text() : "null";
         } else if (type.kind() == TypeKind.ARRAY && value.firstToken() == JsonToken.START_ARRAY) {
             return value.listMembers().stream()
@@ -86,7 +108,7 @@ record JsonValueFormatter(CsvOptions options, ColumnCoverage coverage) {
         for (JsonRecords.Member field : value.listMembers()) {
             String fieldPath = path + "." + field.name();
             int index = Names.findFieldIndex(type.fieldNames(), field.name());
-            coverage.checkField(fieldPath, index >= 0);
+            table.coverage().checkField(fieldPath, index >= 0);
             if (index >= 0) {
                 fields.add(quoteText(field.name()) + ":"
                         + formatMember(fieldPath, type.getChildType(index), field.value()));
@@ -98,7 +120,7 @@ record JsonValueFormatter(CsvOptions options, ColumnCoverage coverage) {
     private String formatScalar(DataType type, JsonRecords.Value value) {
         if (!value.firstToken().isNumeric()) {
             return formatString(type, value.text());
-        } else if (UNIT_KINDS.contains(type.kind())) {
+        } else if (UNIT_KINDS.contains(type.kind()) && !(isCsv && table.allowsRounding())) {
             throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "the number " + value.text() + " has no unit")
                     .withHint(
                             "Load it into a numeric column and convert that, or with pandas write date_format='iso'.");
@@ -113,18 +135,9 @@ record JsonValueFormatter(CsvOptions options, ColumnCoverage coverage) {
     }
 
     private String formatString(DataType type, String text) {
-        if (type.kind() == TypeKind.BYTEA && !text.isEmpty() && !text.startsWith("\\x")) {
-            throw createBinaryError();
-        }
+        checkBytes(type, text);
         options.checkDecimalPoint(type, text);
         return options.getNotation().normalizeValue(type, text);
-    }
-
-    static NyalaException createBinaryError() {
-        return new NyalaException(
-                        SqlState.INVALID_TEXT_REPRESENTATION,
-                        "a string that does not start with \\x could be Base64 or text")
-                .withHint("Load it into a text column, and convert that with decode or convert_to.");
     }
 
     private static String formatArray(Stream<@Nullable String> elements) {

@@ -48,7 +48,7 @@ class LoadValueRulesTest extends LoadTestBase {
             execute("DROP TABLE IF EXISTS t; CREATE TABLE t (c " + position.typeFormat.replace("%s", type) + ")");
             String value = position.jsonFormat.replace("%s", json);
             List<Path> files = new ArrayList<>(List.of(writeText("a.jsonl", "{\"c\": " + value + "}")));
-            if (value.startsWith("{")) {
+            if (value.startsWith("{") && !type.equals("text")) {
                 files.add(writeText("a.csv", "c\n\"" + value.replace("\"", "\"\"") + "\"\n"));
             }
             for (Path file : files) {
@@ -65,14 +65,27 @@ class LoadValueRulesTest extends LoadTestBase {
     }
 
     @Test
-    void optionsApplyToMapKeysAndCsvArrays() throws Exception {
+    void optionsApplyToMapKeysButNotToTheNotationOfArrays() throws Exception {
         execute("CREATE TABLE t (m map(date, int), a numeric[], s struct(j json, n jsonb))");
         Path file = writeText(
                 "a.csv",
-                "m;a;s\n\"{\"\"01/02/2026\"\": 1}\";{1.234,NA,NULL};\"{\"\"j\"\": {\"\"a\"\":  1}, \"\"n\"\": null\t}\"\n");
+                "m;a;s\n\"{\"\"01/02/2026\"\": 1}\";{1.234,1.5,NULL};\"{\"\"j\"\": {\"\"a\"\":  1}, \"\"n\"\": null\t}\"\n");
         assertLoadSucceeds(file, "--date-order", "dmy", "--decimal-comma", "--null", "NA");
         assertThat(query("SELECT m[DATE '2026-02-01'], a, (s).j, (s).n IS NULL FROM t"))
-                .containsExactly("1|{1234,NULL,NULL}|{\"a\":  1}|f");
+                .containsExactly("1|{1.234,1.5,NULL}|{\"a\":  1}|f");
+    }
+
+    @Test
+    void quotedMembersOfACsvFieldStayText() throws Exception {
+        execute("CREATE TABLE t (a text[], s struct(f text, j jsonb, n int, b bytea), bytes bytea[])");
+        String fields = """
+          {"NULL",NULL,""}|{"f": "NULL", "j": "NULL", "n": "NULL", "b": "a\\\\001"}|{abcd}
+          """;
+        Path file = writeText("a.csv", "a|s|bytes\n" + fields);
+        assertLoadFails(file, "Base64", "--no-quotes", "--null", "NULL");
+        assertLoadSucceeds(file, "--no-quotes", "--null", "NULL", "--null", "", "--allow-rounding");
+        assertThat(query("SELECT a, (s).f, (s).j, (s).n, length((s).b), length(bytes[1]) FROM t"))
+                .containsExactly("{\"NULL\",NULL,\"\"}|NULL|\"NULL\"|null|2|4");
     }
 
     @Test
@@ -130,12 +143,13 @@ class LoadValueRulesTest extends LoadTestBase {
     @CsvSource({
         "timestamp, 46023.125, spreadsheet",
         "date, 46023.125, spreadsheet",
+        "date, '46023,125', spreadsheet",
         "interval, 90, has no unit",
         "bytea, aGVsbG8=, Base64"
     })
     void ambiguousCsvValueIsRefused(String type, String value, String expectedText) throws Exception {
         execute("CREATE TABLE t (a " + type + ")");
-        assertLoadFails(writeText("a.csv", "a\n" + value + "\n"), expectedText);
+        assertLoadFails(writeText("a.csv", "a\n" + value + "\n"), expectedText, "--delimiter", ";");
     }
 
     @ParameterizedTest
