@@ -30,7 +30,7 @@ class FairQuotaTest {
 
         assertThat(quota.openAccount().growTo(10, 1, false)).isNotDone();
         assertThat(quota.openAccount().growTo(50, 4, false)).isDone();
-        assertThat(quota.openAccount().growTo(50, 1, true)).isDone();
+        assertThat(quota.openAccount().growTo(10, 1, true)).isDone();
         assertThat(pool.getReservedBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
     }
 
