@@ -175,6 +175,68 @@ test("a table shows its columns, replication and partitions", async (context) =>
   assert.equal(await page.getByRole("cell", { name: "bigint" }).count(), 2);
 });
 
+/** Replaces the answers of the worker to requests for pageName by results of createAnswer. */
+async function openMockedPage(context, hash, pageName, createAnswer) {
+  const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
+  await awaitText(page, "3 of 3");
+  await page.route("**/api/page", (route) =>
+    route.request().postDataJSON().page === pageName ? route.fulfill(createAnswer()) : route.fallback(),
+  );
+  await page.goto(WORKER_URL + hash);
+  return page;
+}
+
+test("files at risk have the time of their count, and a system log has no link", async (context) => {
+  const files = { live_replica_count: 2, file_count: 7, size_bytes: 9 };
+  const tables = [{ schema_name: "pg_log", table_name: "query_history", ...files }];
+  const json = { content: { groups: [files], tables, maintenance: [] } };
+  const page = await openMockedPage(context, "#replication", "replication", () => ({ json }));
+  await awaitText(page, /three live replicas: 7, as of \d\d:/);
+  await awaitText(page, /Maintenance, as of \d\d:/);
+  await awaitText(page, "pg_log.query_history");
+  assert.equal(await page.getByRole("link", { name: "pg_log" }).count(), 0);
+});
+
+test("a record appears without a reload", async (context) => {
+  let answer = { status: 404, json: { error: "not yet" } };
+  const page = await openMockedPage(context, "#record/new", "record", () => answer);
+  await awaitText(page, "not yet");
+  answer = { json: { content: { query_id: "new", state: "finished", text: "SELECT 'late'", start_time: 0 } } };
+  await awaitText(page, "SELECT 'late'");
+});
+
+test("withheld figures are dashes", async (context) => {
+  const content = { query_id: "a", state: "finished", text: "TABLE t", start_micros: 0, barrier_view_count: 1 };
+  const page = await openMockedPage(context, "#query/a", "query", () => ({ json: { content } }));
+  await awaitText(page, "TABLE t");
+  assert.match(await page.locator("#content").textContent(), /CPU–Rows scanned–Bytes scanned–Nodes–/);
+});
+
+test("the header names the new user on a page that this user may not read", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#tables`, "admin", ADMIN_PASSWORD);
+  await page.getByRole("link", { name: "public.<b>cargo</b>" }).click();
+  await awaitText(page, "part=11");
+  await page.getByRole("button", { name: "Log out" }).click();
+  await page.getByLabel("User").fill("analyst");
+  await page.getByLabel("Password").fill("analyst-password");
+  await page.getByRole("button", { name: "Log in" }).click();
+  await awaitText(page, "Not found");
+  await awaitText(page, "analyst on worker-1");
+});
+
+test("sorting just after typing keeps the search", async (context) => {
+  const page = await openPage(context, `${WORKER_URL}#history`, "admin", ADMIN_PASSWORD);
+  const link = page.getByRole("link", { name: "Duration" });
+  await link.waitFor();
+  const pauseMillis = Date.now();
+  await page.clock.setFixedTime(pauseMillis);
+  await page.clock.pauseAt(pauseMillis);
+  await page.getByLabel("Filter").fill("cargo");
+  await link.click();
+  await awaitText(page, "Duration ↓");
+  assert.equal(await page.getByLabel("Filter").inputValue(), "cargo");
+});
+
 test("a refresh keeps the focus, the selection and the scroll position", async (context) => {
   const page = await openPage(context, `${WORKER_URL}#queries`, "admin", ADMIN_PASSWORD);
   await page.setViewportSize({ width: 1280, height: 300 });

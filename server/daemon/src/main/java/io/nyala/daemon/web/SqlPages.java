@@ -12,7 +12,7 @@ import java.util.Map;
 record SqlPages(LocalSession session) {
     private static final String LIST_QUERIES = """
             SELECT query_id, user_name, text, state, error_message, start_time, elapsed_ms, attempt_count, node_count,
-            scanned_row_count, queue_reason, cached_result_count, count(*) OVER () AS total_count
+            scanned_row_count, queue_reason, cached_result_count, barrier_view_count, count(*) OVER () AS total_count
             FROM system.queries WHERE strpos(lower(concat_ws(' ', text, user_name, state, query_id)), lower($1)) > 0
                 OR query_id = ANY (string_to_array($2, ' '))
             ORDER BY state IN ('running', 'queued') DESC, query_id = ANY (string_to_array($2, ' ')) DESC, start_time DESC LIMIT 100""";

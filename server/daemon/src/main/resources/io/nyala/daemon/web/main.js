@@ -7,6 +7,7 @@ import { renderReplication, renderTable, renderTables } from "./tables.js";
 
 const MAX_NAMED_WORKER_COUNT = 10;
 const WORKER_POLL_MILLIS = 2000;
+const MISSING_RECORD_POLL_MILLIS = 10000;
 const PAGES = new Map([
   ["overview", { render: renderOverview, refreshSeconds: 3 }],
   ["queries", { render: renderQueries, refreshSeconds: 5, filter: "Filter by text, user, state or query id" }],
@@ -66,6 +67,7 @@ function showError(message) {
 function showLogin() {
   [navigation.hidden, filter.hidden, login.hidden] = [true, true, false];
   content.replaceChildren();
+  identity.textContent = "";
   shownQueries = [];
   login.elements.user.focus();
 }
@@ -110,9 +112,13 @@ function showNavigation(name) {
   }
 }
 
+function showIdentity(answer) {
+  identity.textContent = `${answer.user} on ${answer.node}`;
+}
+
 function showPage(name, answer) {
   showNavigation(name);
-  identity.textContent = `${answer.user} on ${answer.node}`;
+  showIdentity(answer);
   if (name === "queries") {
     // No row moves under the pointer.
     shownQueries = content.matches(":hover") ? keepRowOrder(shownQueries, answer.content) : answer.content;
@@ -195,6 +201,12 @@ async function refreshPage() {
   }
   if (result.status === 404) {
     showMissingPage(name, result.message);
+    if (!identity.textContent) {
+      callApi("page", { page: "workers" }).then(showIdentity, (error) => showError(error.message));
+    }
+    if (name === "record" && !document.hidden) {
+      refreshTimer = setTimeout(refreshPage, MISSING_RECORD_POLL_MILLIS);
+    }
     return;
   }
   const hasFailed = result instanceof Error;
@@ -241,6 +253,10 @@ content.addEventListener("click", ({ target, detail: clickCount }) => {
 filter.addEventListener("input", () => {
   const options = location.hash.replace(/^[^?]*/, "");
   history.replaceState(null, "", `#${parseLocation()[0]}/${encodeURIComponent(filter.value)}${options}`);
+  // The links that change the order or the period keep the search.
+  for (const link of content.querySelectorAll("a[href*='?']")) {
+    link.hash = link.hash.replace(/^[^?]*/, () => location.hash.split("?")[0]);
+  }
   clearTimeout(filterTimer);
   filterTimer = setTimeout(() => {
     shownQueries = [];

@@ -33,9 +33,14 @@ export function keepRowOrder(shownQueries, queries) {
   return [...queriesById.values()].filter((query, index) => index < MAX_ROW_COUNT || isActive(query));
 }
 
+/** Only a superuser gets the counters of a statement that reads a security barrier. */
+function isWithheld(query) {
+  return query.barrier_view_count > 0 && !query.attempt_count;
+}
+
 /** A statement that has not finished has figures only from its last sample, so a zero means that there is none. */
 function formatMeasurement(query, value, format) {
-  return value || query.state === "finished" ? format(value ?? 0) : "–";
+  return value || (query.state === "finished" && !isWithheld(query)) ? format(value ?? 0) : "–";
 }
 
 function formatNanos(nanos) {
@@ -78,8 +83,8 @@ export function renderQueries(queries) {
     ["Statement", (query) => dom.createLink(`#query/${encodeURIComponent(query.query_id)}`, query.text), "statement"],
     ["Duration", (query) => dom.formatMillis(query.elapsed_ms), "number"],
     ["Rows scanned", (query) => formatMeasurement(query, query.scanned_row_count, dom.formatCount), "number optional"],
-    ["Nodes", (query) => dom.formatCount(query.node_count), "number optional"],
-    ["Attempts", (query) => dom.formatCount(query.attempt_count), "number optional"],
+    ["Nodes", (query) => (isWithheld(query) ? "–" : dom.formatCount(query.node_count)), "number optional"],
+    ["Attempts", (query) => (isWithheld(query) ? "–" : dom.formatCount(query.attempt_count)), "number optional"],
     ["", createCancelButton],
   ];
   const totalCount = Math.max(0, ...queries.map((query) => query.total_count));

@@ -1,12 +1,16 @@
 import * as dom from "./dom.js";
 
+/** Its tables have files, but no page. */
+const SYSTEM_LOG_SCHEMA = "pg_log";
 const TABLE_COLUMN = [
   "Table",
   (table) =>
-    dom.createLink(
-      `#table/${encodeURIComponent(table.table_name)}/${encodeURIComponent(table.schema_name)}`,
-      getQualifiedName(table),
-    ),
+    table.schema_name === SYSTEM_LOG_SCHEMA
+      ? getQualifiedName(table)
+      : dom.createLink(
+          `#table/${encodeURIComponent(table.table_name)}/${encodeURIComponent(table.schema_name)}`,
+          getQualifiedName(table),
+        ),
   "name",
 ];
 const FILES_COLUMN = ["Files", (row) => dom.formatCount(row.file_count), "number"];
@@ -31,19 +35,20 @@ function createReplicationBanners(groups) {
   const countFiles = (replicaCount) =>
     groups.find((group) => group.live_replica_count === replicaCount)?.file_count ?? 0;
   const reducedCount = countFiles(1) + countFiles(2);
+  const time = dom.formatTime(Date.now());
   return [
     countFiles(0) > 0 &&
       dom.createBanner(
         "bad",
-        `Files with no live replica: ${dom.formatCount(countFiles(0))}. Queries that read them fail until one of their workers returns.`,
+        `Files with no live replica: ${dom.formatCount(countFiles(0))}, as of ${time}. Queries that read them fail until one of their workers returns.`,
       ),
     reducedCount > 0 &&
       dom.createBanner(
         "warning",
-        `Files with fewer than three live replicas: ${dom.formatCount(reducedCount)}. They are copied after the repair delay, if other workers are alive.`,
+        `Files with fewer than three live replicas: ${dom.formatCount(reducedCount)}, as of ${time}. They are copied after the repair delay, if other workers are alive.`,
       ),
     groups[0]?.live_replica_count >= 3 &&
-      dom.createBanner("good", `Every file has three live replicas, as of ${dom.formatTime(Date.now())}.`),
+      dom.createBanner("good", `Every file has three live replicas, as of ${time}.`),
   ];
 }
 
@@ -119,7 +124,7 @@ function createMaintenanceCard(tasks) {
     ["Error", (row) => row.error ?? "", "name optional"],
   ];
   return dom.createCard(
-    "Maintenance",
+    `Maintenance, as of ${dom.formatTime(Date.now())}`,
     dom.createTable(columns, tasks, "No repair, balancing or scrub is running.", (row) => row.task),
   );
 }
