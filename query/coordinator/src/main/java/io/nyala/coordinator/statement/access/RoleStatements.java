@@ -118,6 +118,7 @@ public final class RoleStatements {
             String text = SettingStatements.joinValues(name, alter.values());
             newRole =
                     limit.isPresent() ? limit.get().applyValue(role, text) : RoleSettings.applyValue(role, name, text);
+            RoleSettings.checkFeatures(newRole, catalog.getSnapshot());
         } else if (catalog.getRole().superuser()) {
             newRole = RoleLimit.QUERY_MEMORY.applyValue(
                     RoleLimit.CONCURRENT_QUERIES.applyValue(RoleSettings.removeValues(role), null), null);
