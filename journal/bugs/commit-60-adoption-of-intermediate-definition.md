@@ -14,4 +14,7 @@ After the upgrade, the replay fails with "metadata blob ... is missing". No data
 
 **Tried.** The options of commit-59. Keeping every definition would fix this, but would keep an upgrade from opening a log that exhausts the heap, which needs only the first condition.
 
+**An attempt that was undone.** A replica whose replay of an adoption lacked a blob set its log aside as corrupt, which automates the manual remedy. With such an entry in a real log, one replica recovered from the workers.
+Of three, two kept setting their logs aside, and had not recovered after 40 s: a replica that has not applied the entry yet is elected, and copies it to those that have just emptied theirs. All replicas would have to drop their logs together, which needs a new message between them.
+
 **Test.** `LargeAdoptionReplayTest`, which is expected to fail.
