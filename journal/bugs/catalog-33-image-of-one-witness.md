@@ -38,3 +38,15 @@ P6 forces run A to serve: a restart of nodes with intact disks costs time, and n
 
 No rule for growth helps, such as a second replica before a second worker, because the image predates whatever growth writes. The [boot of the machine](catalog-37-image-with-permit.md#second-fix-a-permit-lasts-for-one-boot) does not separate the runs either: both have one.
 In general, an image of every node that a state names is a cluster. With three replicas or two witnesses that takes more old disks than the fault budget allows.
+
+## Third attempt: copied directories
+
+A model tester noted that runs A and B differ after all if the old state comes back as a copy of the directories, as from a file backup. Each now has a file with its own creation time (`DirectoryOrigin`).
+If the only replica and the only witness both find a later one, the leader waits for `later-workers`: until a worker reports later metadata, or `nyala recover --without later-workers`. A copy of one of the two is within the fault budget, and needs no operator.
+`nyala cluster start` clears the mark, since it starts every worker of its directory.
+
+**Cost.** Moving both directories to another file system needs that command once.
+
+**What remains.** Images of whole disks, copies over an existing directory that keep its files' inodes, file systems without creation times, and copies of directories that release 0.5 wrote.
+
+**Test.** Two cases of `SingleWitnessSimulationTest`, and `DirectoryOriginTest`. `KnownRecoveryBugsTest` still has the image.

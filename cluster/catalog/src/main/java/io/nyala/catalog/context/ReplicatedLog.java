@@ -40,6 +40,9 @@ public interface ReplicatedLog {
     /** Whether this replica's state is CONTINUOUS. */
     boolean isCaughtUp();
 
+    /** Whether this replica's directory is a copy of the one that it last used, and it has not caught up since. */
+    boolean isCopy();
+
     /** Call when this replica starts to serve. */
     void markCaughtUp();
 

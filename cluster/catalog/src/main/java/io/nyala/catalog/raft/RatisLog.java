@@ -9,6 +9,7 @@ import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.service.CatalogService;
 import io.nyala.catalog.state.CatalogImage;
 import io.nyala.catalog.state.CatalogStore;
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FatalErrors;
 import io.nyala.common.FileLookups;
@@ -86,6 +87,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     private final CountDownLatch closed = new CountDownLatch(1);
     private volatile @Nullable RaftReplica replica;
     private volatile boolean diverged;
+    private volatile boolean isCopy;
     private volatile @Nullable String failureAlert;
     private volatile List<String> setAsideAlerts = List.of();
     private final Map<NodeAddress, String> clusterMismatches = new ConcurrentHashMap<>();
@@ -100,6 +102,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         this.directory = config.dataDirectory().resolve("raft");
         this.spiller = new BlobSpiller(config.dataDirectory());
         this.witnessFile = new WitnessFile(config.dataDirectory());
+        this.isCopy = DirectoryOrigin.detectCopy(config.dataDirectory());
     }
 
     /** Whether dataDirectory has a log that has caught up with a serving leader at some time since its creation. */
@@ -184,6 +187,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     public boolean isCaughtUp() {
         RaftReplica current = replica;
         return current != null && current.getVotingGuard().isCaughtUp();
+    }
+
+    @Override
+    public boolean isCopy() {
+        return isCopy;
     }
 
     /** Whether this replica has caught up, and has also applied what it received until then. Thread-safe. */
@@ -348,6 +356,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                 if (current.getVotingGuard().isCaughtUp()) {
                     failureAlert = null;
                     deleteIncompleteFile();
+                    if (isCopy) {
+                        DirectoryOrigin.markOriginal(config.dataDirectory());
+                        isCopy = false;
+                    }
                 }
                 witnessFile.saveNames(store.getState().getWitnessNames());
                 delay = current.getVotingGuard().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;

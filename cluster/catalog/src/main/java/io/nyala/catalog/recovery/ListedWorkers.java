@@ -1,6 +1,7 @@
 package io.nyala.catalog.recovery;
 
 import io.nyala.catalog.context.RecoveryMessages;
+import io.nyala.catalog.context.ReplicatedLog;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.fence.RecoveryRule;
 import io.nyala.metadata.fence.RecoveryState;
@@ -19,7 +20,30 @@ import java.util.stream.Stream;
  * that the cluster has gone on since. No I/O.
  */
 final class ListedWorkers {
+    /** Stands for the workers that may have joined since a copy was made, whose names no node knows. */
+    static final String LATER_WORKERS_NAME = "later-workers";
+
     private ListedWorkers() {}
+
+    /** Returns a wait if the only replica and the only witness both start from copies, whose age no node can tell. */
+    static Optional<RecoveryStatus> findCopyWait(
+            MetadataState state, ReplicatedLog log, Map<String, WorkerReport> reports, Set<String> abandonedNames) {
+        List<String> witnessNames = state.getWitnessNames();
+        boolean isCopy = log.isCopy()
+                && log.getReplicaStates().size() == 1
+                && witnessNames.size() == 1
+                && reports.getOrDefault(witnessNames.getFirst(), WorkerReport.getDefaultInstance())
+                        .getCopiedDisk();
+        return isCopy && abandonedNames.isEmpty()
+                ? Optional.of(RecoveryStatus.newBuilder()
+                        .addAwaitedNames(LATER_WORKERS_NAME)
+                        .setReason(
+                                "its only replica and its only witness start from copies of their data directories, so it waits for workers that have joined since."
+                                        + " If the copies are current, run \"nyala recover --without "
+                                        + LATER_WORKERS_NAME + "\"")
+                        .build())
+                : Optional.empty();
+    }
 
     /** Returns the workers that one of reports lists, and that have neither reported nor been abandoned. */
     static List<String> findSilentWorkers(Map<String, WorkerReport> reports, Set<String> abandonedNames) {

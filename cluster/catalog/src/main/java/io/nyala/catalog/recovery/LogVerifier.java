@@ -136,6 +136,8 @@ public final class LogVerifier {
                 ? FirstStart.findWait(reports, workers.getAbandonedNames())
                 : ListedWorkers.findSmallClusterWait(
                                 chosen, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames())
+                        .or(() ->
+                                ListedWorkers.findCopyWait(chosen, runtime.log(), reports, workers.getAbandonedNames()))
                         // A restore waits for the workers that its backup names. Listed ones may have been retired
                         // since.
                         .filter(_ -> restore.isEmpty());

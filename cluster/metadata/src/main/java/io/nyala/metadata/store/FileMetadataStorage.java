@@ -1,6 +1,7 @@
 package io.nyala.metadata.store;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
@@ -55,6 +56,7 @@ public final class FileMetadataStorage implements MetadataStorage {
     private final double checkpointFactor = ThreadLocalRandom.current().nextDouble(1, 2);
     private volatile List<String> archiveNames = List.of();
     private volatile int rootBytes;
+    private volatile boolean isCopy;
     private CompletableFuture<Void> runningCheckpoint = CompletableFuture.completedFuture(null);
     private @Nullable DeltaLogFile log;
     private long logNumber;
@@ -74,6 +76,7 @@ public final class FileMetadataStorage implements MetadataStorage {
         FileTrees.createPrivateDirectory(directory);
         DurableFiles.syncPath(Objects.requireNonNull(directory.toAbsolutePath().getParent()));
         findArchives();
+        isCopy = DirectoryOrigin.detectCopy(directory);
         Map<BlobId, Blob> blobs = packs.loadBlobs();
         MetadataState state = readCheckpoint(blobs);
         for (Map.Entry<Long, Path> file : listNumberedFiles(directory, "log-").entrySet()) {
@@ -94,6 +97,17 @@ public final class FileMetadataStorage implements MetadataStorage {
         }
         syncLog();
         return state;
+    }
+
+    @Override
+    public boolean isCopy() {
+        return isCopy;
+    }
+
+    @Override
+    public void markOriginal() throws IOException {
+        DirectoryOrigin.markOriginal(directory);
+        isCopy = false;
     }
 
     @Override

@@ -31,6 +31,11 @@ public interface MetadataStorage extends Closeable {
      */
     MetadataState loadState(Consumer<MetadataEditor.Result> replayListener) throws IOException;
 
+    /** Whether loadState has found a copy of the directory that this worker last used, until markOriginal. Thread-safe. */
+    boolean isCopy();
+
+    void markOriginal() throws IOException;
+
     /** Appends consecutive versions. They are durable after the next syncLog. */
     void appendVersions(List<MetadataEditor.Result> versions) throws IOException;
 

@@ -109,9 +109,10 @@ final class LocalMetadata implements TopicSource {
 
     /** Call on the apply executor once the local metadata has caught up. */
     void markComplete() {
-        if (incomplete && !storageFailed) {
+        if ((incomplete || storage.isCopy()) && !storageFailed) {
             try {
                 storage.syncLog();
+                storage.markOriginal();
                 storage.deleteMarker(MetadataStorage.Marker.INCOMPLETE);
                 incomplete = false;
             } catch (IOException e) {
@@ -132,6 +133,10 @@ final class LocalMetadata implements TopicSource {
     @Nullable
     MetadataState findStateBeforeSync() {
         return stateBeforeSync;
+    }
+
+    boolean isCopy() {
+        return storage.isCopy();
     }
 
     boolean hasArchive() {

@@ -107,6 +107,7 @@ final class WitnessStatus {
                 .setEmptyDisk(metadata.isIncomplete())
                 .setCaughtUp(caughtUp)
                 .setStable(stablePositions.getLatestPosition())
+                .setCopiedDisk(metadata.isCopy())
                 .setHasArchive(metadata.hasArchive())
                 .setRecoveryAnswerCount(recoveryAnswerCount);
     }

@@ -2,6 +2,7 @@ package io.nyala.cli.cluster;
 
 import io.nyala.catalog.CatalogServer;
 import io.nyala.cli.backup.BackupReader;
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
@@ -68,6 +69,10 @@ public final class ClusterLauncher {
             ClusterSpec spec =
                     directory.hasCluster() ? directory.readSpec().applyOptions(options) : ClusterSpec.create(options);
             directory.writeSpec(spec);
+            // A moved cluster needs no operator here, since all its workers start, and report any later metadata.
+            for (Path replica : listCatalogDirectories(spec)) {
+                DirectoryOrigin.deleteMark(replica.resolve(CatalogServer.DIRECTORY_NAME));
+            }
             Map<NodeSpec, Process> processes = startProcesses(spec, spec.nodes());
             try {
                 awaitCluster(spec, processes);

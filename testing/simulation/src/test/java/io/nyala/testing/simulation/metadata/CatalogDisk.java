@@ -18,6 +18,9 @@ final class CatalogDisk {
     String votedFor = "";
     long clusterId;
     List<String> witnessNames = List.of();
+    /** As SimulatedDisk.isCopy. */
+    boolean isCopy;
+
     boolean incomplete = true;
 
     @Nullable

@@ -21,6 +21,9 @@ final class SimulatedDisk implements MetadataStorage {
 
     private final List<Image> history = new ArrayList<>(List.of(new Image(MetadataState.INITIAL, List.of(), Map.of())));
     private int syncedCount = 1;
+    /** A copy of the files, unlike the image of a disk that copy returns. */
+    boolean isCopy;
+
     final List<MetadataState> archivedStates = new ArrayList<>();
 
     MetadataState getState() {
@@ -65,6 +68,16 @@ final class SimulatedDisk implements MetadataStorage {
         history.getLast().log().forEach(replayListener);
         syncLog();
         return getState();
+    }
+
+    @Override
+    public boolean isCopy() {
+        return isCopy;
+    }
+
+    @Override
+    public void markOriginal() {
+        isCopy = false;
     }
 
     @Override

@@ -169,7 +169,13 @@ final class SimulatedRaft implements ReplicatedLog {
     }
 
     @Override
+    public boolean isCopy() {
+        return disk.isCopy;
+    }
+
+    @Override
     public void markCaughtUp() {
+        disk.isCopy = false;
         guard.markCaughtUp();
     }
 

@@ -98,6 +98,41 @@ class SingleWitnessSimulationTest {
         });
     }
 
+    @Test
+    void copiedDirectoriesWaitForWorkersThatNoNodeLists() {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            restoreImage(run, LATER_NAMES);
+            markCopies(run, IMAGED_NAMES);
+            startImage(run, false, false);
+            assertThat(run.cluster.getService("worker-0").getRecoveryStatus().getAwaitedNamesList())
+                    .containsExactly("later-workers");
+        });
+    }
+
+    @Test
+    void movedDirectoriesNeedTheOperatorOnceAndOnlyTogether() {
+        RecoveryRun.assertNoViolation(1, 1, run -> {
+            for (String name : IMAGED_NAMES) {
+                markCopies(run, List.of(name));
+                restartAndCommit(run, IMAGED_NAMES);
+            }
+            run.killNodes(IMAGED_NAMES);
+            markCopies(run, IMAGED_NAMES);
+            run.startNodes(IMAGED_NAMES);
+            run.simulator.runFor(RECOVERY_TIME);
+            assertThat(run.waitFor(run.workload.startRead("worker-0"))).isFalse();
+            run.abandonNodes(List.of("later-workers"));
+            assertThat(run.waitFor(run.workload.startAppend("worker-0", true))).isTrue();
+            run.simulator.runFor(RECOVERY_TIME);
+            restartAndCommit(run, IMAGED_NAMES);
+        });
+    }
+
+    private static void markCopies(RecoveryRun run, List<String> names) {
+        run.cluster.getDisk("worker-0").isCopy = names.contains("worker-0");
+        run.cluster.catalog.disks.get("catalog-0").isCopy = names.contains("catalog-0");
+    }
+
     /** Images the nodes while worker-0 is the only witness, and puts that image back after two more have confirmed commits. */
     static void restoreImage(RecoveryRun run, List<String> stoppedNames) {
         reduceToOneWitness(run);
