@@ -7,12 +7,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a copy of a directory from its original, by a file that holds its own creation time. An image of a whole file system,
  * or a copy on one without creation times, may pass for the original.
  */
 public final class DirectoryOrigin {
+    private static final Logger LOG = LoggerFactory.getLogger(DirectoryOrigin.class);
     private static final String FILE_NAME = "origin";
     /** Some file systems round the times that they store. */
     private static final Duration TIME_RESOLUTION = Duration.ofSeconds(2);
@@ -25,7 +28,12 @@ public final class DirectoryOrigin {
         String content =
                 FileLookups.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1) : "";
         if (!content.matches("[0-9]{1,18}\n")) {
-            markOriginal(directory);
+            try {
+                markOriginal(directory);
+            } catch (IOException e) {
+                // A node must start on a full disk too.
+                LOG.warn("Cannot write {}; the next start tries again: {}", file, e.toString());
+            }
             return false;
         }
         return readCreationTime(file).toMillis() - Long.parseLong(content.strip()) > TIME_RESOLUTION.toMillis();

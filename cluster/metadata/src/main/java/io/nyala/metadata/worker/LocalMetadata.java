@@ -112,7 +112,9 @@ final class LocalMetadata implements TopicSource {
         if ((incomplete || storage.isCopy()) && !storageFailed) {
             try {
                 storage.syncLog();
-                storage.markOriginal();
+                if (storage.isCopy()) {
+                    storage.markOriginal();
+                }
                 storage.deleteMarker(MetadataStorage.Marker.INCOMPLETE);
                 incomplete = false;
             } catch (IOException e) {
