@@ -85,6 +85,12 @@ public final class ExactText {
         return value;
     }
 
+    /** Like parseValue, for the option of a statement, where a plain number is a count of seconds. */
+    public static Interval parseDuration(String text) {
+        return (Interval)
+                parseValue(DataType.INTERVAL, PLAIN_NUMBER.matcher(text).matches() ? text + " s" : text);
+    }
+
     /** Throws if parseValue would find one of texts inexact. It need not notice a syntax error. */
     static void checkVector(DataType type, BytesVector texts) {
         if (!canBeInexact(type.kind())) {

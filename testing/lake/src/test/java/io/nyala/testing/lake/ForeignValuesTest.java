@@ -146,6 +146,13 @@ class ForeignValuesTest extends LakeTestBase {
     }
 
     @Test
+    void refreshIntervalWithoutAUnitIsInSeconds() throws Exception {
+        writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS id");
+        execute(formatCreate() + " WITH (refresh_interval = '3600')");
+        assertFails("ALTER EXTERNAL TABLE e SET (refresh_interval = '0.5')", "22023");
+    }
+
+    @Test
     void refreshWidensIntegersToFractions() throws Exception {
         writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS price, 1 AS kg");
         execute(formatCreate());

@@ -145,7 +145,7 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
             // A number without a unit would be read as seconds, and m as minutes where months may be meant.
             Interval interval = intervalText.matches("(?is)[@0-9.+\\s]+|[^p]*\\d\\s*m\\s*")
                     ? null
-                    : (Interval) ExactText.parseValue(DataType.INTERVAL, intervalText);
+                    : ExactText.parseDuration(intervalText);
             if (table.isTemporary()
                     || table.isExternal()
                     || Retention.listTimeColumns(table).size() != 1) {

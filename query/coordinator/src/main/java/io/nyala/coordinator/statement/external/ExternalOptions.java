@@ -31,7 +31,7 @@ final class ExternalOptions {
     }
 
     private static long parseSeconds(String text) {
-        Interval interval = (Interval) ExactText.parseValue(DataType.INTERVAL, text);
+        Interval interval = ExactText.parseDuration(text);
         Duration duration =
                 Duration.ofDays(30L * interval.months() + interval.days()).plus(interval.micros(), ChronoUnit.MICROS);
         if (!duration.isZero() && (duration.toSeconds() < 1 || duration.toDays() > 366)) {
