@@ -44,6 +44,7 @@ final class AvailabilityChecker {
             checkDuration(call, Workload.DEFAULT_ATTEMPT_COUNT);
             checkMissingFile(call);
             if (call.error() != null
+                    && write.outcome() != Event.Outcome.ABANDONED
                     && !hasLostConflict(write)
                     && !hasRemovedCoordinator(call)
                     && !isMissingFromWholeSet(call)
@@ -63,7 +64,8 @@ final class AvailabilityChecker {
                                 && other.call().startMillis() <= call.endMillis())
                         .anyMatch(other -> switch (other.outcome()) {
                             case ACKNOWLEDGED -> other.call().endMillis() >= call.startMillis();
-                            case UNKNOWN -> other.call().endMillis() + FAILURE_DEADLINE_MILLIS >= call.startMillis();
+                            case UNKNOWN, ABANDONED ->
+                                other.call().endMillis() + FAILURE_DEADLINE_MILLIS >= call.startMillis();
                             case FAILED, PREPARED -> false;
                         });
     }

@@ -3,6 +3,7 @@ package io.nyala.testing.fault.history;
 import io.nyala.testing.fault.history.Event.Call;
 import io.nyala.testing.fault.history.Event.Outcome;
 import io.nyala.testing.fault.history.Event.RowGroup;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -157,7 +158,23 @@ final class Client implements AutoCloseable {
         return new Event.Read(createCall(startMillis, error), probes, maxAttemptCount, isFinal, version, groups);
     }
 
+    /** Gives the session's writes a producer and a number, until the connection is replaced. Returns false if it is lost. */
+    boolean setProducer(String producerId, int sequence) {
+        try {
+            executeSql("SET producer_id = '%s'; SET producer_sequence = %d".formatted(producerId, sequence));
+            return true;
+        } catch (SQLException _) {
+            close();
+            return false;
+        }
+    }
+
     Outcome runWrite(WriteKind kind, int writeId, boolean isSync) {
+        return runWrite(kind, writeId, isSync, 0);
+    }
+
+    /** @param commitTimeoutMillis if positive, the client closes its connection when the last statement has taken this long */
+    Outcome runWrite(WriteKind kind, int writeId, boolean isSync, int commitTimeoutMillis) {
         List<String> statements = kind.createStatements(writeId);
         long startMillis = history.getElapsedMillis();
         Outcome outcome = Outcome.FAILED;
@@ -181,17 +198,26 @@ final class Client implements AutoCloseable {
                 }
             }
             outcome = Outcome.UNKNOWN;
+            if (commitTimeoutMillis > 0) {
+                Objects.requireNonNull(connection).setNetworkTimeout(Runnable::run, commitTimeoutMillis);
+            }
             executeWriteStatement(statements.getLast(), writeId);
             outcome = Outcome.ACKNOWLEDGED;
             hasWriteAfterLastRead = true;
         } catch (SQLException e) {
             if (isStatementError(e) && !COMPLETION_UNKNOWN.equals(e.getSQLState())) {
                 outcome = Outcome.FAILED;
+            } else if (outcome == Outcome.UNKNOWN
+                    && commitTimeoutMillis > 0
+                    && e.getCause() instanceof SocketTimeoutException) {
+                outcome = Outcome.ABANDONED;
             }
             error = handleError(e);
         }
         history.appendEvent(new Event.Write(createCall(startMillis, error), kind, writeId, isSync, outcome));
-        if (error != null && isConnected() && statements.size() > 1) {
+        if (commitTimeoutMillis > 0) {
+            close();
+        } else if (error != null && isConnected() && statements.size() > 1) {
             try {
                 executeSql("ROLLBACK");
             } catch (SQLException _) {

@@ -50,11 +50,13 @@ sealed interface Event {
         ACKNOWLEDGED,
         FAILED,
         UNKNOWN,
+        /** The client has closed its connection after a timeout of its own, which needs no fault. */
+        ABANDONED,
         /** One statement has succeeded. The write is not visible yet, and gets a further record. */
         PREPARED
     }
 
-    /** A load whose outcome is unknown is repeated under its label, which gives several records with one writeId. */
+    /** A write whose outcome is unknown may be repeated, which gives several records with one writeId. */
     record Write(Call call, WriteKind kind, int writeId, boolean isSync, Outcome outcome) implements Event {}
 
     /** The result rows of one probe that have equal values. writeIds holds ranges, as in "1-5,8". */

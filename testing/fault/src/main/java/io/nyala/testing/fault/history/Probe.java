@@ -34,6 +34,7 @@ enum Probe {
     PARCEL_SCAN(WriteKind.UPSERT, 2, 1, """
             SELECT write_id, count(*) + (SELECT count(*) - count(DISTINCT 2 * write_id + part) FROM parcels), sum(amount)
             FROM parcels WHERE write_id > 0 GROUP BY write_id"""),
+    DELIVERY_SCAN(WriteKind.RELOAD, 2, 1, "SELECT write_id, count(*), sum(part) FROM deliveries GROUP BY write_id"),
     LIST_SCAN(WriteKind.UPDATE_LIST, 2, 1, """
             SELECT write_id::bigint, count(*), sum(part)
             FROM lists, unnest(string_to_array(write_ids, ',')) AS ids (write_id) WHERE write_id <> '' GROUP BY 1"""),
@@ -56,6 +57,7 @@ enum Probe {
             "CREATE TABLE lists (write_ids text, part bigint) PARTITIONED BY (part)",
             "INSERT INTO lists VALUES ('', 0), ('', 1)",
             "CREATE TABLE parcels (write_id bigint, part bigint, amount bigint, PRIMARY KEY (write_id, part)) PARTITIONED BY (part)",
+            "CREATE TABLE deliveries (write_id bigint, part bigint)",
             "CREATE TABLE markers (id bigint)");
 
     /** The set of write ids that this probe observes, or null for the constant table. */

@@ -11,10 +11,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Concurrent clients that read and write through random workers, and reconnect whenever one is away. */
 final class Workload {
@@ -25,6 +28,11 @@ final class Workload {
     private static final int MAX_PAST_VERSION_COUNT = 300;
     private static final int LOAD_REPETITION_COUNT = 3;
     private static final int PREPARED_REPETITION_COUNT = 4;
+    private static final int PRODUCER_COUNT = 4;
+
+    /** Exceeds the time in which a write may follow an abandoned commit, or miss it. */
+    private static final Duration RELOAD_DELAY = Duration.ofSeconds(3);
+
     private static final Executor THREAD_PER_TASK =
             task -> Thread.ofPlatform().daemon().start(task);
 
@@ -38,6 +46,18 @@ final class Workload {
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private final List<CompletableFuture<Void>> clientFutures = new ArrayList<>();
     private long setupVersion;
+
+    /** Used by one thread at a time. */
+    private static final class ProducerState {
+        final String id;
+        int sequence;
+        int writeId;
+        boolean isAcknowledged = true;
+
+        ProducerState(String id) {
+            this.id = id;
+        }
+    }
 
     Workload(HistoryFile history, List<WorkerUri> endpoints, long seed, Duration statementTimeout, boolean isSyncOnly) {
         this.history = history;
@@ -96,6 +116,13 @@ final class Workload {
             startWriter(WriteKind.UPSERT, 3000);
         }
         startClient(DEFAULT_ATTEMPT_COUNT, 600, Workload::runPreparedReads);
+        for (int index = 0; index < 2; index++) {
+            startClient(DEFAULT_ATTEMPT_COUNT, 1000, this::abandonAndReload);
+        }
+        List<ProducerState> producers = IntStream.range(0, PRODUCER_COUNT)
+                .mapToObj(index -> new ProducerState(schemaName + "-" + index))
+                .toList();
+        startClient(DEFAULT_ATTEMPT_COUNT, 4000, (_, random) -> runProducers(producers, random));
     }
 
     void stopClients() {
@@ -145,6 +172,47 @@ final class Workload {
                 client.runRead(probes, false);
             }
         });
+    }
+
+    private void abandonAndReload(Client client, SplittableRandom random) {
+        int writeId = writeCount.incrementAndGet();
+        boolean isSync = random.nextBoolean() || isSyncOnly;
+        client.runWrite(WriteKind.ABANDONED_APPEND, writeId, isSync, 1 << random.nextInt(10));
+        LockSupport.parkNanos(RELOAD_DELAY.toNanos());
+        if (connectToAnyWorker(client, random)) {
+            client.runWrite(WriteKind.RELOAD, writeId, isSync);
+        }
+    }
+
+    /** Each producer sends its next write, or its last one again: always if that was not acknowledged, and otherwise at random. */
+    private void runProducers(List<ProducerState> producers, SplittableRandom random) {
+        WorkerUri endpoint = endpoints.get(random.nextInt(endpoints.size()));
+        Phaser start = new Phaser(producers.size());
+        List<CompletableFuture<Void>> writes = new ArrayList<>();
+        for (ProducerState producer : producers) {
+            if (producer.isAcknowledged && (producer.sequence == 0 || random.nextInt(8) > 0)) {
+                producer.sequence++;
+                producer.writeId = writeCount.incrementAndGet();
+                producer.isAcknowledged = false;
+            }
+            writes.add(CompletableFuture.runAsync(() -> runProducer(producer, endpoint, start), THREAD_PER_TASK));
+        }
+        writes.forEach(CompletableFuture::join);
+    }
+
+    private void runProducer(ProducerState producer, WorkerUri endpoint, Phaser start) {
+        try (Client client = createClient(DEFAULT_ATTEMPT_COUNT)) {
+            boolean isReady;
+            try {
+                isReady =
+                        client.connectTo(endpoint, false, false) && client.setProducer(producer.id, producer.sequence);
+            } finally {
+                start.arriveAndAwaitAdvance();
+            }
+            if (isReady && client.runWrite(WriteKind.PRODUCER_APPEND, producer.writeId, true) == Outcome.ACKNOWLEDGED) {
+                producer.isAcknowledged = true;
+            }
+        }
     }
 
     private static void runPreparedReads(Client client, SplittableRandom random) {

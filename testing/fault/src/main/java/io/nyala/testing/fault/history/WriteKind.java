@@ -35,6 +35,12 @@ enum WriteKind {
     KEYED_APPEND,
     /** One ON CONFLICT that inserts its own rows, updates those of recent writes, and proposes keys that concurrent ones do too. */
     UPSERT,
+    /** A VALUES list under a producer's number. Several clients send one at once to one worker, which may share their commit. */
+    PRODUCER_APPEND,
+    /** A transaction whose client gives up during the COMMIT. RELOAD follows it with the same write id. */
+    ABANDONED_APPEND,
+    /** Replaces the rows of its write id, which are doubled if it misses an abandoned commit, or precedes it. */
+    RELOAD,
     /** One transaction that adds a column to markers, and replaces a column of the table that LOAD writes. */
     ALTER;
 
@@ -122,6 +128,11 @@ enum WriteKind {
                     WHEN MATCHED AND state = 'obsolete' THEN DELETE
                     WHEN NOT MATCHED AND recent.id = %1$d THEN INSERT VALUES (recent.id, 'active', recent.part, recent.part)""".formatted(writeId));
             case KEYED_APPEND -> List.of("INSERT INTO parcels VALUES (%1$d, 0, 0), (%1$d, 1, 1)".formatted(writeId));
+            case PRODUCER_APPEND -> List.of("INSERT INTO deliveries VALUES (%1$d, 0), (%1$d, 1)".formatted(writeId));
+            case ABANDONED_APPEND -> List.of("BEGIN", "INSERT INTO deliveries " + revisions, "COMMIT");
+            case RELOAD ->
+                List.of("DELETE FROM deliveries WHERE write_id = %d; INSERT INTO deliveries %s"
+                        .formatted(writeId, revisions));
             case UPSERT -> List.of("""
                     INSERT INTO parcels
                     SELECT * FROM parcels WHERE write_id BETWEEN greatest(1, %1$d - 40) AND %1$d - 1
@@ -175,6 +186,9 @@ enum WriteKind {
                     UPDATE_LIST,
                     KEYED_APPEND,
                     UPSERT,
+                    PRODUCER_APPEND,
+                    ABANDONED_APPEND,
+                    RELOAD,
                     ALTER -> false;
         };
     }
@@ -192,6 +206,7 @@ enum WriteKind {
             case UPDATE_ROWS, DELETE_ROWS, MERGE_ROWS -> "balances";
             case UPDATE_LIST -> "lists";
             case KEYED_APPEND, UPSERT -> "parcels";
+            case PRODUCER_APPEND, ABANDONED_APPEND, RELOAD -> "deliveries";
             case ALTER -> "columns";
         };
     }

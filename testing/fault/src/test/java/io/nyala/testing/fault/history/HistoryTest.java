@@ -275,6 +275,39 @@ class HistoryTest {
         assertThat(findPromises(createWrite(2, false, Outcome.ACKNOWLEDGED))).containsExactly("P2", "P6");
     }
 
+    @Test
+    void abandonedWriteNeedsNoFaultButMustNotBeAppliedBesideItsReload() {
+        Call timeout = new Call(4, COORDINATOR, 10, 20, "08006 timeout");
+        Write abandoned = new Write(timeout, WriteKind.ABANDONED_APPEND, 2, true, Outcome.ABANDONED);
+        Write reload =
+                new Write(new Call(5, COORDINATOR, 3000, 3100, null), WriteKind.RELOAD, 2, true, Outcome.ACKNOWLEDGED);
+        assertThat(findPromises(abandoned, createDeliveryRead(1))).isEmpty();
+        assertThat(findPromises(abandoned, createDeliveryRead(0))).isEmpty();
+        assertThat(findPromises(abandoned, reload, createDeliveryRead(1))).isEmpty();
+
+        assertThat(findPromises(abandoned, reload, createDeliveryRead(2))).containsExactly("P1");
+        assertThat(findPromises(abandoned, reload, createDeliveryRead(0))).containsExactly("P2");
+        assertThat(findPromises(new Write(timeout, WriteKind.ABANDONED_APPEND, 2, true, Outcome.UNKNOWN)))
+                .containsExactly("P6");
+    }
+
+    @Test
+    void writeOfAProducerMustBeAppliedExactlyOnce() {
+        Write write = new Write(
+                new Call(4, COORDINATOR, 10, 20, null), WriteKind.PRODUCER_APPEND, 2, true, Outcome.ACKNOWLEDGED);
+        assertThat(findPromises(write, write, createDeliveryRead(1))).isEmpty();
+        assertThat(findPromises(write, write, createDeliveryRead(2))).containsExactly("P1");
+        assertThat(findPromises(write, write, createDeliveryRead(0))).containsExactly("P2");
+    }
+
+    /** Returns a read that finds the rows of write 2 copyCount times. */
+    private static Read createDeliveryRead(int copyCount) {
+        List<Probe> probes = List.of(Probe.DELIVERY_SCAN);
+        return copyCount == 0
+                ? createRead(4000, probes)
+                : createRead(4000, probes, new RowGroup(Probe.DELIVERY_SCAN, 2L * copyCount, copyCount, "2"));
+    }
+
     private static List<String> findPromises(Event... additions) {
         return findPromisesAfter(createWrite(1, true, Outcome.ACKNOWLEDGED), additions);
     }
