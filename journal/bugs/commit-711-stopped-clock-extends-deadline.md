@@ -16,6 +16,6 @@ After a shorter suspension, enough of the leader's time has passed for the rules
 
 **What stays.** A worker that has started during the suspension has seen no silence. If its write is the first after it, and comes within the 1 s lease on the leader's clock, a delayed write of rows can still follow it.
 
-**Test.** `OvertakenCommitSimulationTest.commitDoesNotFollowItsUnknownOutcomeAndALaterWriteAfterTheLeadersClockHasStopped`, which failed before the fix.
+**Test.** `OvertakenCommitSimulationTest.commitDoesNotFollowItsUnknownOutcomeAndALaterWriteAfterTheLeadersClockHasStopped`, which fails without the fix.
 
 **Cost.** After a silence of the leader, commits on their way are sent once more. One field, which is not logged.

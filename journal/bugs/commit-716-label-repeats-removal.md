@@ -19,6 +19,6 @@ A shared table that is still empty may be truncated again, so a job that runs on
 
 Only the client knows which it means, and a new label is how it says so.
 
-**Test.** `LabelRepetitionTest.retryUnderAnotherSearchPathErasesNoLaterRow`, with six scripts. Five failed before the fix; the one that drops a column had an error in its set-up then.
+**Test.** `LabelRepetitionTest.retryUnderAnotherSearchPathErasesNoLaterRow`, with six scripts. All fail without the fix.
 
 **Cost.** One marker per label and table. A job that truncates a shared table with rows once per schema needs a label per schema.

@@ -8,6 +8,6 @@
 
 **Fix.** That check is left out if the table's columns have changed since the rows were analyzed. The keys are still checked when the rows are written.
 
-**Test.** `OpenTransactionTest.insertAfterABufferedUpsertSucceedsBesideANewColumn`.
+**Test.** `OpenTransactionTest.insertAfterABufferedUpsertSucceedsBesideANewColumn`, which fails without the fix.
 
 **Cost.** In that race a duplicate key is reported by a later statement or the commit.
