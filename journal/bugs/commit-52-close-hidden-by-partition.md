@@ -66,6 +66,7 @@ That read takes milliseconds, so the probes before a commit do not make it. They
 
 This closes the case of a direct connection, up to the windows above. A relay acknowledges every probe, so the two runs above stay indistinguishable, and the known issue stays for relays.
 
-**Tests.** `WireChannelTest.probeWaitsForItsAcknowledgement` and `requestThatHasRunForLongIsVerifiedAgain`, which failed before.
+**Tests.** `WireChannelTest`: `onlyAnAcknowledgedProbeShowsThatTheClientIsConnected` and `requestThatHasRunForLongIsVerifiedAgain`, whose assertions failed before, and `silenceIsNoAnswer`.
+No test in the repository drops packets. A script that does so in a network namespace lost the later row on release 0.5, and keeps it now.
 
-**Cost.** An overtaken commit waits one round trip to its client, with that machine's delay of acknowledgements, and fails if the client neither reads nor is reachable until the commit's timeout. A statement of over 1 s pays 20 ms at its commit.
+**Cost.** An overtaken commit waits one round trip to its client, with that machine's delay of acknowledgements, and fails if the client is unreachable until the commit's timeout. A statement of over 1 s pays 20 ms at its commit.

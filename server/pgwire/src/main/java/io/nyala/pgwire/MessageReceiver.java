@@ -48,9 +48,9 @@ final class MessageReceiver {
         return socket.getInetAddress().getHostAddress();
     }
 
-    /** Whether the client's machine has acknowledged all that was written to the socket. For any thread. */
-    boolean isOutputAcknowledged() {
-        return TcpSendQueue.isEmpty(socket);
+    /** For any thread. */
+    TcpSendQueue readSendQueue() {
+        return TcpSendQueue.readQueue(socket);
     }
 
     /** Returns how often input has arrived after MIN_SILENCE without any. For any thread. */

@@ -7,40 +7,68 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Tells whether the peer of a socket has acknowledged its output, from Linux's tables of sockets. Java's sockets do not. */
-final class TcpSendQueue {
-    private static final int REMOTE_ADDRESS_INDEX = 2;
-    private static final int QUEUE_SIZES_INDEX = 4;
+/**
+ * The output of a socket that its peer has not acknowledged, from Linux's tables of sockets. Java's sockets do not tell it.
+ *
+ * @param windowProbeTicks the time until the kernel next probes the peer's closed receive window, or -1 if it is not closed
+ * @param unansweredProbeCount how many of those probes the peer has not answered
+ */
+record TcpSendQueue(long byteCount, long windowProbeTicks, int unansweredProbeCount) {
+    private static final TcpSendQueue EMPTY = new TcpSendQueue(0, -1, 0);
+    private static final List<Path> TABLES = List.of(Path.of("/proc/self/net/tcp6"), Path.of("/proc/self/net/tcp"));
+    private static final int BYTE_COUNT_INDEX = 6;
+    private static final int TIMER_KIND_INDEX = 8;
+    private static final int TIMER_TICKS_INDEX = 9;
+    private static final int UNANSWERED_COUNT_INDEX = 12;
+    private static final String WINDOW_PROBE_TIMER = "04";
 
-    private TcpSendQueue() {}
-
-    /** Also returns true after a reset, which removes the socket from the tables. Reads all of them, so it takes milliseconds. */
-    static boolean isEmpty(Socket socket) {
+    /** The result is empty after a reset, which removes the socket from the tables. Searching them takes milliseconds. */
+    static TcpSendQueue readQueue(Socket socket) {
         byte[] address = socket.getInetAddress().getAddress();
         // Both tables end an address with its last four bytes, as one native integer.
         int addressEnd = ByteBuffer.wrap(address).order(ByteOrder.nativeOrder()).getInt(address.length - Integer.BYTES);
-        String remoteSuffix = "%08X:%04X".formatted(addressEnd, socket.getPort());
-        String localSuffix = ":%04X".formatted(socket.getLocalPort());
-        return Stream.of("/proc/self/net/tcp6", "/proc/self/net/tcp")
-                .map(Path::of)
-                .filter(Files::exists)
-                .flatMap(TcpSendQueue::streamLines)
-                .filter(line -> line.contains(remoteSuffix))
-                .map(line -> line.strip().split(" +", -1))
-                .filter(fields -> fields[REMOTE_ADDRESS_INDEX - 1].endsWith(localSuffix)
-                        && fields[REMOTE_ADDRESS_INDEX].endsWith(remoteSuffix))
-                .findFirst()
-                .map(fields -> fields[QUEUE_SIZES_INDEX].startsWith("00000000:"))
-                .orElse(true);
+        String remoteEnd = "%08X:%04X ".formatted(addressEnd, socket.getPort());
+        String localEnd = ":%04X ".formatted(socket.getLocalPort());
+        for (Path table : TABLES.stream().filter(Files::exists).toList()) {
+            try (Stream<String> lines = Files.lines(table)) {
+                Optional<String> entry = lines.filter(
+                                line -> line.contains(localEnd) && line.indexOf(localEnd) < line.lastIndexOf(remoteEnd))
+                        .findFirst();
+                if (entry.isPresent()) {
+                    return parseEntry(entry.get());
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return EMPTY;
     }
 
-    private static Stream<String> streamLines(Path table) {
-        try {
-            return Files.readAllLines(table).stream();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+    static TcpSendQueue parseEntry(String line) {
+        String[] fields = line.strip().split("[ :]+", -1);
+        return new TcpSendQueue(
+                Long.parseLong(fields[BYTE_COUNT_INDEX], 16),
+                fields[TIMER_KIND_INDEX].equals(WINDOW_PROBE_TIMER)
+                        ? Long.parseLong(fields[TIMER_TICKS_INDEX], 16)
+                        : -1,
+                Integer.parseInt(fields[UNANSWERED_COUNT_INDEX]));
+    }
+
+    /**
+     * Whether the peer has acknowledged all output, or has answered since earlier. One that reads slowly acknowledges a part, and
+     * one that does not read answers the window probes, each of which restarts their timer.
+     */
+    boolean showsAnswer(@Nullable TcpSendQueue earlier) {
+        return byteCount == 0
+                || (earlier != null
+                        && (byteCount < earlier.byteCount
+                                || (earlier.windowProbeTicks >= 0
+                                        && windowProbeTicks > earlier.windowProbeTicks
+                                        && unansweredProbeCount == 0)));
     }
 }

@@ -91,13 +91,17 @@ final class WireChannel implements ClientChannel {
         long startNanos = System.nanoTime();
         writer.sendProbeBlocking();
         Duration interval = SHORT_PROBE_INTERVAL;
+        TcpSendQueue queue = null;
+        TcpSendQueue earlierQueue;
         do {
             if (System.nanoTime() - startNanos > ACKNOWLEDGEMENT_TIMEOUT.toNanos()) {
                 throw createOvertakenError("does not acknowledge a probe");
             }
             sleepFor(interval);
             interval = interval.plus(interval.dividedBy(4));
-        } while (!receiver.hasReceivedTerminate() && !receiver.isOutputAcknowledged());
+            earlierQueue = queue;
+            queue = receiver.readSendQueue();
+        } while (!receiver.hasReceivedTerminate() && !queue.showsAnswer(earlierQueue));
         probeClient(0, Duration.ZERO);
         if (receiver.hasReceivedTerminate()) {
             throw createOvertakenError("has sent Terminate");

@@ -8,12 +8,11 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The check before the commit of a request that has arrived after a silence, as it does at the end of a partition. */
 class WireChannelTest {
@@ -95,23 +94,44 @@ class WireChannelTest {
         assertThatThrownBy(channel::verifyConnection).isInstanceOf(ConnectionException.class);
     }
 
-    /** The client's receive window is full, so it acknowledges nothing, as behind a partition. */
     @Test
-    void probeWaitsForItsAcknowledgement() throws Exception {
-        server.setSendBufferSize(1 << 20);
-        int byteCount = 150_000;
-        server.getOutputStream().write(new byte[byteCount]);
+    void onlyAnAcknowledgedProbeShowsThatTheClientIsConnected() {
         long connectedNanos = channel.getConnectedNanos();
         channel.verifyAfterDelay();
         assertThat(channel.getConnectedNanos()).isEqualTo(connectedNanos);
 
-        CompletableFuture<Void> probe =
-                CompletableFuture.runAsync(channel::verifyConnection, Thread::startVirtualThread);
+        channel.verifyConnection();
 
-        assertThatThrownBy(() -> probe.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-        client.getInputStream().skipNBytes(byteCount);
-        probe.get();
         assertThat(channel.getConnectedNanos()).isGreaterThan(connectedNanos);
+    }
+
+    @Test
+    void clientThatHasNotReadItsResultsIsConnected() throws IOException {
+        server.setSendBufferSize(1 << 20);
+        server.getOutputStream().write(new byte[100_000]);
+
+        channel.verifyConnection();
+
+        assertThat(receiver.readSendQueue().byteCount()).isPositive();
+    }
+
+    /** Each case has two readings of the queue's sizes, the timer, the retransmissions, the owner and the unanswered probes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            0000001A:00000000 01:00000014 00000000 0 0 | 00000000:00000000 02:000AFC80 00000000 0 0 | true
+            0000001A:00000000 01:00000002 00000000 0 0 | 0000001A:00000000 01:00000028 00000001 0 0 | false
+            00400000:00000000 04:00000014 00000000 0 0 | 003F0000:00000000 04:00000010 00000000 0 0 | true
+            00400000:00000000 04:00000014 00000000 0 0 | 00400000:00000000 04:00000010 00000000 0 0 | false
+            00400000:00000000 04:00000002 00000000 0 0 | 00400000:00000000 04:00000028 00000000 0 0 | true
+            00400000:00000000 04:00000002 00000000 0 0 | 00400000:00000000 04:00000028 00000000 0 1 | false
+            """)
+    void silenceIsNoAnswer(String earlierFields, String laterFields, boolean isAnswer) {
+        String entry = "   7: 0100007F:1538 0100007F:C350 01 %s 83116 1";
+        TcpSendQueue earlier = TcpSendQueue.parseEntry(entry.formatted(earlierFields));
+
+        assertThat(earlier.showsAnswer(null)).isFalse();
+        assertThat(TcpSendQueue.parseEntry(entry.formatted(laterFields)).showsAnswer(earlier))
+                .isEqualTo(isAnswer);
     }
 
     @Test
