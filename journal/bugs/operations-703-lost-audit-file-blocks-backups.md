@@ -6,8 +6,10 @@
 
 **Cause.** The remedy for a lost file is to drop its partition, but no statement could name the table of a system log.
 
-**Fix.** A superuser can run `DROP PARTITION` on `pg_log.audit_log` and `pg_log.query_history`, as `system.files` names them. It removes only the files without a live replica, fails if there is none, and is audited.
+**Fix.** A superuser can run `DROP PARTITION` on `pg_log.audit_log` and `pg_log.query_history`, as `system.files` names them. It removes only the files of which every holder has answered that it has no intact replica, and that no restored backup supplies. It fails if there is none, and is audited.
 
-**Test.** `LostFileTest.onlyALostFileOfTheAuditLogCanBeDropped`.
+The first version took `live_replica_count = 0` for proof. A model tester of the fix dropped intact files with it just after a restart, before their holders had confirmed them.
 
-**Cost.** A superuser can discard a file of the audit log while all its holders are down. That is the only way on after they are lost for good.
+**Test.** `LostFileTest.onlyALostFileOfTheAuditLogCanBeDropped`, and `KnownOperatorBugsTest.anAuditFileWhoseHoldersAreStoppedCannotBeDropped`.
+
+**Cost.** Holders that are lost for good must first be started with empty data directories.

@@ -1,4 +1,4 @@
-# operations-840: a backup stalls on one worker's blocked disk or mount (open)
+# operations-840: a backup stalls on one worker's blocked disk or mount
 
 **Found by** a model tester of the operator's tools, in `41c27de6`.
 
@@ -7,8 +7,8 @@ With that worker paused instead, the backup took 14 s.
 
 **Cause.** `BackupServer` copied without a watchdog, and `BackupCopier` waits two hours for each batch, since the connection stays healthy. It asks the same worker again for later batches.
 
-**Partly fixed.** Since `61b4e5d1` a blocked mount fails the request. The blocked disk still showed after `9169042c`. By the code, each file then waits 30 s for its copy and 30 s for `hasIntactCopy`, on one of four threads.
+**A first fix** covered only the mount. On a blocked disk each file still waited 30 s for its copy and 30 s for `hasIntactCopy`, on one of four threads.
 
-**Untried fix.** Fail a backup request at once while the disk of its files is blocked.
+**Fix.** The copies run through [`BackupMounts`](operations-706-blocked-backup-mount-stops-restoration.md), whose probe also writes. A request also fails at once while the disk of one of its files is blocked. The command then asks the other holders.
 
-**Tests.** In `KnownOperatorBugsTest`, `aBackupEndsIfItsDirectoryIsBlockedOnAWorker` passes, and `aBackupEndsIfTheOnlyDiskOfAWorkerIsBlocked` is expected to fail.
+**Tests.** In `KnownOperatorBugsTest`, `aBackupEndsIfItsDirectoryIsBlockedOnAWorker` and `aBackupEndsIfTheOnlyDiskOfAWorkerIsBlocked`, and `BackupMountsTest`.

@@ -1,4 +1,4 @@
-# operations-845: `--verify` succeeds although an older backup's archive is corrupt (open)
+# operations-845: `--verify` succeeds although an older backup's archive is corrupt
 
 **Found by** a model tester of the operator's tools, in `41c27de6`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `BackupWriter.verifyBackups` skips an archive that it cannot read.
 
-**Untried fix.** Throw for it once all backups are verified.
+**Fix.** It throws for such archives once all backups are verified.
 
-**Test.** `KnownOperatorBugsTest.verifyFailsForACorruptArchive`, which is expected to fail.
+**Test.** `KnownOperatorBugsTest.verifyFailsForACorruptArchive`, which failed before the fix.

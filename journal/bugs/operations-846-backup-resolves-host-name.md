@@ -1,4 +1,4 @@
-# operations-846: a backup fails if the host name does not resolve (open)
+# operations-846: a backup fails if the host name does not resolve
 
 **Found by** a model tester of the operator's tools, by reading the fix of operations-710. Release 0.5 does not have it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `BackupSource.createFrom` gets the machine's name from `InetAddress.getLocalHost`, which also resolves it.
 
-**Untried fix.** Read `/proc/sys/kernel/hostname`.
+**Fix.** The name comes from `uname -n`, which looks nothing up.
 
-**Test.** `KnownOperatorBugsTest.aBackupNeedsNoLookupOfTheHostName`, which is expected to fail.
+**Test.** `KnownOperatorBugsTest.aBackupNeedsNoLookupOfTheHostName`, which failed before the fix.

@@ -18,4 +18,6 @@ A limit alone would still have delayed the other rollups for 50 s per file of 4 
 
 **Test.** `RollupBuildTest.buildOfAHugeJoinEndsAndDelaysNoOtherObject`, whose class did not end within four minutes before the fix, and `RollupProposalTest.proposesNoJoinThatMultipliesRows`, which failed.
 
+The original script no longer gets its automatic rollup, so only the test, which declares one, reaches the limit.
+
 **Cost.** Up to a second of work is repeated for a long build that finds no permit. Automatic rollups still share one budget, so a build that reaches its limit postpones the others until that is repaid.

@@ -19,6 +19,11 @@ public interface ReplicaStatus {
         return false;
     }
 
+    /** Blocks. Whether every holder of file has answered that it has no intact replica, and no restored backup supplies one. */
+    default boolean isFileLost(DataFile file) {
+        return false;
+    }
+
     /** Blocks while it asks the other workers. */
     HandoverEstimate estimateHandover(String workerName, Runnable cancellationCheck);
 

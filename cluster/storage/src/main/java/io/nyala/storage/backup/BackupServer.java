@@ -53,14 +53,23 @@ public record BackupServer(LocalReplicas replicas, SuspectReplicas suspects) {
         }
     }
 
+    /** Each call on an only disk that is blocked would wait for its own timeout, and its replica is not lost. */
+    private static void checkDiskAnswers(Disk disk) {
+        if (disk.getHealth().isBlocked()) {
+            throw new NyalaException(SqlState.IO_ERROR, "the disk of " + disk.getPath() + " is blocked");
+        }
+    }
+
     /** Returns false if the replica is missing, corrupt or unreadable, and throws for an error of backup. */
     private boolean copyReplica(FileIdentity file, BackupDirectory backup) {
         Disk disk = replicas.getDisk(file.fileId());
         Path replicaPath = disk.getDirectory().getPath(file.fileId());
+        checkDiskAnswers(disk);
         try {
             return disk.runCall(() -> backup.addFile(
                     file, replicaPath, (position, _) -> disk.prefetchForMaintenance(replicaPath, position)));
         } catch (IOException e) {
+            checkDiskAnswers(disk);
             // The exception does not say whether the read or the write has failed.
             if (!replicas.hasIntactCopy(file, _ -> {})) {
                 return false;

@@ -42,6 +42,8 @@ import org.slf4j.event.Level;
  */
 public final class DiskSet {
     private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
+    /** Restorations leave this much for the metadata. */
+    private static final long MIN_RESTORATION_FREE_BYTES = 64 << 20;
 
     /** One of several disks is probed once in this many checks even while it is idle, so that its repair starts early. */
     static final int IDLE_PROBE_CHECK_COUNT = 5;
@@ -208,6 +210,14 @@ public final class DiskSet {
         return disks.size() == 1
                 ? disks.getFirst().getDirectory().getUsableBytes() - byteCount >= reservedBytes
                 : findDiskWithSpace(byteCount).isPresent();
+    }
+
+    /** Whether a restored replica of byteCount bytes may use the reserve. With an offline disk, whole sets move away instead. */
+    public boolean hasSpaceForRestoration(long byteCount) {
+        return !hasOfflineDisk()
+                && streamOnlineDisks()
+                        .anyMatch(disk -> !disk.getHealth().isFull()
+                                && disk.getUsableBytes() - byteCount >= MIN_RESTORATION_FREE_BYTES);
     }
 
     /** Consecutive files of a group get different disks. Weights make all disks become full together. */

@@ -1,11 +1,15 @@
 package io.nyala.storage.service;
 
+import io.nyala.common.ErrorKind;
+import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.relation.TableMetadata;
@@ -204,6 +208,21 @@ public final class StorageService implements FileStore, AutoCloseable {
     @Override
     public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
         return file.isExternal() || reports.isReplicaConfirmed(worker, file.getContentId());
+    }
+
+    @Override
+    public boolean isFileLost(DataFile file) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        List<String> holderNames = snapshot.getReplicaSet(file.replicaSetId()).workerNames().stream()
+                .filter(name -> snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
+                .toList();
+        try {
+            Futures.awaitResult(copier.requestVerification(
+                    services.getLocalName(), List.of(FileIdentity.of(file)), holderNames, false));
+            return false;
+        } catch (NyalaException e) {
+            return e.hasKind(ErrorKind.LOST_FILE);
+        }
     }
 
     @Override

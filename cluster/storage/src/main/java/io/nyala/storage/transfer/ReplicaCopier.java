@@ -370,7 +370,10 @@ public final class ReplicaCopier {
         if (holder != null && makeDurable(file, holder)) {
             return false;
         }
-        checkFreeSpace(file.sizeBytes());
+        // No other worker gets a replica that this one has lost.
+        if (!suspects.containsFile(file.fileId()) || !replicas.getDisks().hasSpaceForRestoration(file.sizeBytes())) {
+            checkFreeSpace(file.sizeBytes());
+        }
         Download download = downloadFile(file, request, throttle);
         Disk disk = replicas.getDisks().getDisk(download.path());
         try {

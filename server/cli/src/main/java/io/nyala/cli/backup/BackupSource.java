@@ -5,11 +5,12 @@ import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.identity.IdentityProviders;
 import io.nyala.rpc.NodeAddress;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -26,10 +27,7 @@ record BackupSource(Set<String> catalogHosts, String dataDirectory) {
     static BackupSource createFrom(Settings settings) throws IOException {
         Set<String> hosts = new TreeSet<>();
         for (NodeAddress address : settings.getValue(DaemonSetting.CATALOG_ADDRESSES)) {
-            hosts.add(
-                    IdentityProviders.isLoopback(address.host())
-                            ? InetAddress.getLocalHost().getHostName()
-                            : address.host());
+            hosts.add(IdentityProviders.isLoopback(address.host()) ? readHostName() : address.host());
         }
         return new BackupSource(
                 hosts,
@@ -37,6 +35,13 @@ record BackupSource(Set<String> catalogHosts, String dataDirectory) {
                         .toAbsolutePath()
                         .normalize()
                         .toString());
+    }
+
+    /** InetAddress.getLocalHost would also resolve the name, which can fail. */
+    private static String readHostName() throws IOException {
+        try (BufferedReader output = new ProcessBuilder("uname", "-n").start().inputReader()) {
+            return Objects.requireNonNull(output.readLine(), "uname -n has printed no host name");
+        }
     }
 
     /** Returns an empty value if file is missing, as in a backup of release 0.5, or damaged. */

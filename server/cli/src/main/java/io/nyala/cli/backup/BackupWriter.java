@@ -21,8 +21,10 @@ import io.nyala.storage.transfer.RestoreSource;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -67,18 +69,25 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
         }
     }
 
-    /** Verifies every backup, and then throws for the newest that has a damaged file. */
+    /** Verifies every backup, and then throws for the newest that has a damaged file, or for unreadable archives. */
     private void verifyBackups(BackupVerifier verifier) throws IOException {
         BackupReader damagedBackup = null;
+        List<Path> unreadableArchives = new ArrayList<>();
         for (int number : directory.listBackupNumbers()) {
             MetadataState state = BackupRetention.tryReadArchive(directory.getArchivePath(number))
                     .orElse(null);
-            if (state != null && !verifier.isBackupComplete(number, state)) {
+            if (state == null) {
+                unreadableArchives.add(directory.getArchivePath(number));
+            } else if (!verifier.isBackupComplete(number, state)) {
                 damagedBackup = new BackupReader(state, directory, number);
             }
         }
         if (damagedBackup != null) {
             damagedBackup.checkOtherFiles(verifier);
+        }
+        if (!unreadableArchives.isEmpty()) {
+            throw new NyalaException(SqlState.DATA_CORRUPTED, "the archives " + unreadableArchives + " cannot be read")
+                    .withHint("The new backup is complete. Delete them if they are corrupt.");
         }
     }
 

@@ -16,7 +16,7 @@ import io.nyala.parser.ast.AlterAction;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
 
-/** DROP PARTITION for the table of a SystemLog. It removes only files without a live replica, so it erases no readable record. */
+/** DROP PARTITION for the table of a SystemLog. It removes only files that are known to be lost, so it erases no readable record. */
 public record DropLogFilesCommand(Statement.Alter alter) implements Command {
     /** Whether alter only drops partitions of a table in Schema.LOGS, which is its name in system.files. */
     public static boolean matchesStatement(Statement.Alter alter) {
@@ -43,14 +43,16 @@ public record DropLogFilesCommand(Statement.Alter alter) implements Command {
                 .findPartitionFiles(
                         new PartitionSelection.Matching(PartitionDrops.resolveFilters(context, table, drop)))
                 .stream()
-                .filter(file -> LiveReplicas.countReplicas(catalog, file) == 0)
+                .filter(file -> LiveReplicas.countReplicas(catalog, file) == 0
+                        && context.getSession().getServices().fileStore().isFileLost(file))
                 .map(DataFile::fileId)
                 .toList();
         if (fileIds.isEmpty()) {
             throw new NyalaException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "no file of these partitions of the system log \"%s\" is lost".formatted(table.getName()))
-                    .withHint("Only files with live_replica_count = 0 in system.files can be dropped.");
+                    .withHint(
+                            "Each holder of a file must answer that it has no intact replica. Start a holder whose disk is lost with an empty data directory.");
         }
         context.addChange(new Change.DeleteFiles(table.getId(), fileIds));
     }

@@ -2,14 +2,16 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.NyalaCommand;
 import io.nyala.testing.fault.query.BlockedFileCalls;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
+import io.nyala.testing.harness.LocalCluster;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Bugs of backups, of the system logs and of repair. Those with KnownBug are open. */
+/** Bugs of backups, of the system logs and of repair. */
 @Timeout(300)
 class KnownOperatorBugsTest {
     /** The position of the format version in a pack, after the magic number. */
@@ -77,7 +79,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-840", failure = "the backup has ended")
     void aBackupEndsIfTheOnlyDiskOfAWorkerIsBlocked() throws Exception {
         BlockedFileCalls.restartWorkers(cluster.nodes(), root.resolve("faults.so"));
         cluster.query("INSERT INTO readings SELECT id, id FROM generate_series(1, 400) id");
@@ -108,7 +109,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-846", failure = "UnknownHostException")
     void aBackupNeedsNoLookupOfTheHostName() throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -158,6 +158,33 @@ class KnownOperatorBugsTest {
     }
 
     @Test
+    void anAuditFileWhoseHoldersAreStoppedCannotBeDropped() throws Exception {
+        String holderQuery =
+                "SELECT array_to_string(replicas, ',') FROM system.files WHERE table_name = 'audit_log' LIMIT 1";
+        waitUntil("the audit log has a file", () -> !cluster.query(holderQuery).isEmpty());
+        List<String> holderNames = List.of(cluster.query(holderQuery).getFirst().split(",", -1));
+        String otherName = cluster.nodes().getWorkerNames().stream()
+                .filter(name -> !holderNames.contains(name))
+                .findFirst()
+                .orElseThrow();
+        int otherIndex = cluster.nodes().getWorkerNames().indexOf(otherName);
+        try (Connection session = cluster.nodes().openConnection(otherIndex)) {
+            // Only a commit needs the stopped witnesses.
+            LocalCluster.executeSql(session, "BEGIN; CREATE SCHEMA uncommitted");
+            cluster.nodes().killNodes(holderNames.toArray(String[]::new));
+            waitUntil(
+                    "the holders are not alive",
+                    () -> cluster.query(otherIndex, "SELECT count(*) FROM system.nodes WHERE state = 'alive'")
+                            .equals(List.of(Integer.toString(4 - holderNames.size()))));
+            assertThatThrownBy(() -> LocalCluster.executeSql(
+                            session, "ALTER TABLE pg_log.audit_log DROP PARTITION (day > '2000-01-01')"))
+                    .hasMessageContaining("is lost");
+        } finally {
+            cluster.nodes().startAllNodes();
+        }
+    }
+
+    @Test
     void keepSparesTheBackupOfALaterRelease() throws Exception {
         backups.createBackup(cluster).checkSuccess();
         Path archive = backups.directory().resolve("metadata/1");
@@ -172,7 +199,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-844", failure = "worker-1 has no damaged replica left")
     void aReplicaThatAFullWorkerHasLostIsReplaced() throws Exception {
         String countQuery = "SELECT min(live_replica_count) FROM system.files WHERE table_name = 'readings'";
         // Repair replaces no member while all workers are full, or while only worker-1 runs.
@@ -201,7 +227,6 @@ class KnownOperatorBugsTest {
     }
 
     @Test
-    @KnownBug(id = "operations-845", failure = "the exit status of --verify")
     void verifyFailsForACorruptArchive() throws Exception {
         backups.createBackup(cluster).checkSuccess();
         Files.writeString(backups.directory().resolve("metadata/1"), "damaged");
