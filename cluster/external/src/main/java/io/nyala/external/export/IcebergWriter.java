@@ -36,6 +36,10 @@ public final class IcebergWriter implements Closeable {
     private static final String STATE_KEY = "nyala.export";
 
     private static final String SOURCE_KEY = "nyala.source";
+    private static final String ADDRESS_KEY = "nyala.source-address";
+
+    /** The table that a snapshot was exported from. Both parts are empty if release 0.5 has written it. */
+    public record Source(String name, String addressDigest) {}
 
     private final TableDirectory directory;
     private final @Nullable TableMetadata committed;
@@ -62,9 +66,11 @@ public final class IcebergWriter implements Closeable {
         return committed == null ? "" : committed.currentSnapshot().summary().getOrDefault(STATE_KEY, "");
     }
 
-    /** Returns the sourceName of the last commit, or the empty string. */
-    public String getSourceName() {
-        return committed == null ? "" : committed.currentSnapshot().summary().getOrDefault(SOURCE_KEY, "");
+    /** Returns the source of the last commit. */
+    public Source getSource() {
+        Map<String, String> summary =
+                committed == null ? Map.of() : committed.currentSnapshot().summary();
+        return new Source(summary.getOrDefault(SOURCE_KEY, ""), summary.getOrDefault(ADDRESS_KEY, ""));
     }
 
     /** Returns the committed scale of each leaf of a column, or otherScale for one that is no decimal. */
@@ -110,7 +116,7 @@ public final class IcebergWriter implements Closeable {
      * @param addedPaths results of createPath, each with at least one row and the columns of setColumns
      */
     public Path commitFiles(
-            Set<String> keptKeys, List<Path> addedPaths, String state, String sourceName, Duration retention)
+            Set<String> keptKeys, List<Path> addedPaths, String state, Source source, Duration retention)
             throws IOException {
         List<DataFile> keptFiles = keptKeys.stream().map(filesByKey::remove).toList();
         if (pending == committed && filesByKey.isEmpty() && addedPaths.isEmpty()) {
@@ -118,7 +124,10 @@ public final class IcebergWriter implements Closeable {
             return directory.getMetadataFile();
         }
         BaseTable table = openPendingTable();
-        OverwriteFiles overwrite = table.newOverwrite().set(STATE_KEY, state).set(SOURCE_KEY, sourceName);
+        OverwriteFiles overwrite = table.newOverwrite()
+                .set(STATE_KEY, state)
+                .set(SOURCE_KEY, source.name)
+                .set(ADDRESS_KEY, source.addressDigest);
         filesByKey.values().forEach(overwrite::deleteFile);
         for (Path path : addedPaths) {
             ExportedParquet.writeFieldIds(path, table.schema());

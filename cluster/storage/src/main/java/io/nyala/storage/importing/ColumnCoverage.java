@@ -44,6 +44,10 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
                 Stream.concat(Stream.of(ALL_NAMES), excludedNames.stream()).toList(), warningSink);
     }
 
+    public boolean listsAnyColumn(List<Column> columns) {
+        return columns.stream().map(Column::name).anyMatch(this::isListed);
+    }
+
     /** Whether excludedNames lists name in any spelling, for names that cannot differ only in case. */
     public boolean isListed(String name) {
         String normalizedName = Names.normalizeName(name);

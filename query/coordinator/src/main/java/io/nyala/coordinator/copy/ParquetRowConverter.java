@@ -65,9 +65,12 @@ final class ParquetRowConverter implements AutoCloseable {
             });
             Map<Column, Object> pathValues =
                     PartitionPath.parseValues(assignments, columns, options.coverage(), this::parsePathValue);
-            options.coverage()
-                    .reportMissingColumns(
-                            columns, column -> matches.containsKey(column) || pathValues.containsKey(column));
+            // nyala load reports them itself, except in an upsert.
+            if (!options.isTree()) {
+                options.coverage()
+                        .reportMissingColumns(
+                                columns, column -> matches.containsKey(column) || pathValues.containsKey(column));
+            }
             for (Column column : columns) {
                 FileColumn.Supported source = matches.get(column);
                 Object pathValue = pathValues.get(column);

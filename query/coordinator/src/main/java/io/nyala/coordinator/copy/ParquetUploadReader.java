@@ -41,6 +41,7 @@ public final class ParquetUploadReader implements CopyInput {
             List<Column> columns,
             UploadResources resources,
             EvaluationContext context) {
+        options.checkExclusions(columns);
         this.input = input;
         this.tree = options.isTree() ? new UploadStream(input) : null;
         this.options = options;

@@ -67,11 +67,15 @@ final class IcebergExporter {
         Path schemaPath = writer.createPath("schema");
         files.addFile(schemaPath, table.formatQuery(expressions.stream(), List.of()) + " LIMIT 0");
         String exportedId = writer.getState().split(",", -1)[0];
-        String sourceName = querySourceNames(tableId).getOrDefault(tableId, "");
+        String address = connection.getMetaData().getURL().replaceFirst("\\?.*", "");
+        IcebergWriter.Source source = new IcebergWriter.Source(
+                querySourceNames(tableId).getOrDefault(tableId, ""),
+                UUID.nameUUIDFromBytes(address.getBytes(StandardCharsets.UTF_8)).toString());
+        checkSameSource(exportedId, tableId, source);
         if (exportedId.equals(tableId)) {
             files.requestScales(listExportedScales(schemaPath, readColumns(schemaPath, columnIdsByName)));
         } else {
-            checkSameSource(exportedId, sourceName);
+
             writer.replaceTable(readColumns(schemaPath, columnIdsByName), table.keyNames());
         }
         do {
@@ -83,7 +87,7 @@ final class IcebergExporter {
         String newState =
                 tableId + files.getScales().stream().map(scale -> "," + scale).collect(Collectors.joining());
         Path metadataFile =
-                writer.commitFiles(unwrittenPartitionsByKey.keySet(), addedPaths, newState, sourceName, retention);
+                writer.commitFiles(unwrittenPartitionsByKey.keySet(), addedPaths, newState, source, retention);
         return "Exported %d rows of %s in %d of its %d partitions to %s"
                 .formatted(
                         rowCount,
@@ -93,17 +97,26 @@ final class IcebergExporter {
                         metadataFile);
     }
 
-    /** Only a table that was created again under its name may replace the exported one. Release 0.5 recorded no name. */
-    private void checkSameSource(String exportedId, String sourceName) throws SQLException {
-        String exportedName = writer.getSourceName();
+    /**
+     * Throws unless the table has the exported one's name, or is that table after a rename. Another cluster issues the same ids, so
+     * a rename also needs the same address, or an unchanged partition.
+     */
+    private void checkSameSource(String exportedId, String tableId, IcebergWriter.Source source) throws SQLException {
+        if (exportedId.equals(tableId)
+                && (writer.getSource().name().isEmpty()
+                        || writer.getSource().addressDigest().equals(source.addressDigest())
+                        || unwrittenPartitionsByKey.keySet().stream().anyMatch(writer::hasFile))) {
+            return;
+        }
+        String exportedName = writer.getSource().name();
         if (exportedName.isEmpty() && !exportedId.isEmpty()) {
             exportedName = querySourceNames(exportedId).getOrDefault(exportedId, "");
         }
-        if (!exportedName.isEmpty() && !exportedName.equals(sourceName)) {
+        if (!exportedName.isEmpty() && !exportedName.equals(source.name())) {
             throw new NyalaException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "the directory holds the export of table %s, which that of %s would replace"
-                                    .formatted(exportedName, sourceName))
+                                    .formatted(exportedName, source.name()))
                     .withHint("Export to a new directory, or delete this one first.");
         }
     }

@@ -2,6 +2,7 @@ package io.nyala.cli.load;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.copy.ParquetOptions;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.column.Column;
 import io.nyala.parquet.footer.FileColumn;
@@ -63,13 +64,16 @@ final class ParquetUpload {
 
     /** Returns the number of rows. */
     long sendFiles(Connection connection, ProgressBar progress) throws IOException, SQLException {
-        String sql = "COPY %s FROM STDIN (FORMAT %s, EXCLUDE_COLUMNS %s, ALLOW_ROUNDING %b)"
+        String sql = "COPY %s FROM STDIN (FORMAT %s, EXCLUDE_COLUMNS %s, ALLOW_ROUNDING %b%s)"
                 .formatted(
                         table.sqlName(),
                         UploadStream.COPY_FORMAT,
                         SqlQuoting.quoteLiteral(
                                 String.join(",", table.coverage().excludedNames())),
-                        table.allowsRounding());
+                        table.allowsRounding(),
+                        table.coverage().listsAnyColumn(table.columns())
+                                ? ", " + ParquetOptions.OMIT_COLUMNS_OPTION
+                                : "");
         return CopyStream.copyData(connection, sql, stream -> {
             DataOutputStream output = new DataOutputStream(stream);
             for (int index = 0; index < files.size(); index++) {

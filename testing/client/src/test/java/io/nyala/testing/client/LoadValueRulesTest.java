@@ -7,8 +7,10 @@ import io.nyala.cli.NyalaCommand;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -107,6 +109,25 @@ class LoadValueRulesTest extends LoadTestBase {
         assertLoadSucceeds(directory.resolve("tree"), "--create", "--exclude-column", "Status,_id");
         assertThat(query("SELECT n, status, id FROM t"))
                 .containsExactlyInAnyOrder("1|held|null", "2|sent|B", "3|lost|null");
+    }
+
+    @Test
+    void upsertOfParquetKeepsAnExcludedColumn() throws Exception {
+        execute("CREATE TABLE t (n int PRIMARY KEY, kg int, secret text); INSERT INTO t VALUES (1, 1, 'old')");
+        CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+        Path file = directory.resolve("a.parquet");
+        try (OutputStream output = Files.newOutputStream(file)) {
+            copies.copyOut("COPY (SELECT 1 AS n, 2 AS kg, 'new' AS secret) TO STDOUT (FORMAT parquet)", output);
+        }
+        assertThat(assertLoadSucceeds(file, "--upsert", "--exclude-column", "secret"))
+                .doesNotContain("warning");
+        assertThat(query("TABLE t")).containsExactly("1|2|old");
+
+        // Release 0.5 sends this statement, and then assigns the column.
+        assertThat(catchThrowable(() -> copies.copyIn(
+                        "COPY t FROM STDIN (FORMAT parquet_tree, EXCLUDE_COLUMNS 'secret')",
+                        new ByteArrayInputStream(new byte[4]))))
+                .hasMessageContaining("Upgrade the command");
     }
 
     @Test

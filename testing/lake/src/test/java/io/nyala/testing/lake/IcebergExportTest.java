@@ -104,6 +104,12 @@ class IcebergExportTest extends LakeTestBase {
             try (LocalCluster source = LocalCluster.start(root.resolve(code), 1, 1, 512L << 20, Map.of());
                     Connection session = source.openConnection(0)) {
                 LocalCluster.executeSql(session, "CREATE TABLE t AS SELECT '" + code + "' AS code");
+                if (code.equals("b")) {
+                    LocalCluster.executeSql(session, "ALTER TABLE t RENAME TO other");
+                    assertThat(runExport(source.getSqlUrl(0).replace("127.0.0.1", "localhost"), "other", 1))
+                            .contains("holds the export of table public.t");
+                    LocalCluster.executeSql(session, "ALTER TABLE other RENAME TO t");
+                }
                 runExport(source.getSqlUrl(0), "t", 0);
             }
             assertThat(IcebergTables.readRows(loadTable())).containsExactly(code);
@@ -153,6 +159,10 @@ class IcebergExportTest extends LakeTestBase {
         runExport(cluster.getSqlUrl(0), schemaName + ".other", 0);
         assertThat(runExport(1)).contains("holds the export of table " + schemaName + ".other");
         assertThat(IcebergTables.readRows(loadTable())).containsExactly("1");
+
+        execute("ALTER TABLE other RENAME TO renamed; UPDATE renamed SET id = 3");
+        runExport(cluster.getSqlUrl(0), schemaName + ".renamed", 0);
+        assertThat(IcebergTables.readRows(loadTable())).containsExactly("3");
     }
 
     @Test
