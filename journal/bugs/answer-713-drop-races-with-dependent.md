@@ -11,6 +11,6 @@ feature level 7. `Dependents` computes both, and `FunctionCalls` reads the ids f
 
 **Rejected.** A key over all definitions would fail `DROP FUNCTION` beside any `CREATE VIEW`.
 
-**Cost.** If any policy exists, the catalog lists the views of the cluster for each drop of a relation or column.
+**Cost.** The catalog decodes all policies for each drop of a relation or column, and all views for a drop of a function. Not timed.
 
 **Test.** `StoredDefinitionTest.concurrentChangesDoNotBothCommit`, in both orders.

@@ -5,17 +5,17 @@ import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.relation.Relation;
+import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Lists the dependents that the editors do not track. The values of some DefinitionKey aspects are computed from these lists. */
@@ -46,39 +46,36 @@ public final class Dependents {
      * directly or through views.
      */
     public static List<Integer> listReadingPolicyIds(MetadataSnapshot snapshot, int objectId) {
-        List<RowPolicy> policies = RowPolicy.listAllPolicies(snapshot);
-        if (policies.isEmpty()) {
-            return List.of();
-        }
-        Map<Integer, List<Integer>> readerIdsById = new HashMap<>();
-        snapshot.getRelations()
-                .forEach(relation -> readerIdsById
-                        .computeIfAbsent(relation.getSchemaId(), _ -> new ArrayList<>())
-                        .add(relation.getId()));
-        streamQueries(snapshot)
-                .forEach(view -> view.getDefinition()
-                        .dependencies()
-                        .forEach(dependency -> readerIdsById
-                                .computeIfAbsent(dependency.relationId(), _ -> new ArrayList<>())
-                                .add(view.getId())));
-        Set<Integer> affectedIds = new HashSet<>();
-        for (Deque<Integer> pendingIds = new ArrayDeque<>(List.of(objectId)); !pendingIds.isEmpty(); ) {
-            int id = pendingIds.pop();
-            if (affectedIds.add(id)) {
-                pendingIds.addAll(readerIdsById.getOrDefault(id, List.of()));
-            }
-        }
-        return policies.stream()
-                .filter(policy -> policy.streamDependencies()
-                        .anyMatch(dependency -> dependency.relationId() != policy.tableId()
-                                && affectedIds.contains(dependency.relationId())))
+        return RowPolicy.listAllPolicies(snapshot).stream()
+                .filter(policy -> readsObject(snapshot, policy, objectId))
                 .map(RowPolicy::id)
                 .sorted()
                 .toList();
     }
 
+    private static boolean readsObject(MetadataSnapshot snapshot, RowPolicy policy, int objectId) {
+        Deque<Integer> pendingIds = policy.streamDependencies()
+                .map(ViewDefinition.Dependency::relationId)
+                .filter(id -> id != policy.tableId())
+                .collect(Collectors.toCollection(ArrayDeque::new));
+        Set<Integer> visitedIds = new HashSet<>();
+        while (!pendingIds.isEmpty()) {
+            Relation relation = snapshot.findRelation(pendingIds.pop()).orElse(null);
+            if (relation == null || !visitedIds.add(relation.getId())) {
+                continue;
+            } else if (relation.getId() == objectId || relation.getSchemaId() == objectId) {
+                return true;
+            }
+            ViewMetadata view = MaterializedViews.findQuery(snapshot.getObjects(), relation);
+            if (view != null) {
+                view.getDefinition().dependencies().forEach(dependency -> pendingIds.add(dependency.relationId()));
+            }
+        }
+        return false;
+    }
+
     /** Returns the views, and the queries of the materialized views. */
-    public static Stream<ViewMetadata> streamQueries(MetadataSnapshot snapshot) {
+    private static Stream<ViewMetadata> streamQueries(MetadataSnapshot snapshot) {
         return snapshot.getRelations().stream()
                 .map(relation -> MaterializedViews.findQuery(snapshot.getObjects(), relation))
                 .filter(Objects::nonNull);
