@@ -13,6 +13,6 @@ call or a cast to text gets other operand types. Integer widths do not count. Th
 
 **Cost.** Some harmless changes are refused, such as to `numeric` under `kg * 2 > 10`.
 
-**Limit.** The policy of a dropped table is not checked. After `UNDROP TABLE`, its subqueries use the current types of other tables.
+**Limit.** [security-922](security-922-retype-check-misses.md) has what this first check missed.
 
 **Test.** `StoredDefinitionTest.changeThatWouldBreakADefinitionIsRefused` and `concurrentChangesDoNotBothCommit`.

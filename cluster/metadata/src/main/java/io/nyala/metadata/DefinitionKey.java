@@ -44,7 +44,7 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         ROLE_ATTRIBUTES(40),
         /** The permanent definitions that call the function objectId. Needs Feature.DEPENDENT_KEYS, like the next two. */
         CALLERS(41),
-        /** The policies of other tables that a drop of the relation or schema objectId can affect. */
+        /** The policies of other tables that a drop of the relation, schema or role objectId can affect. */
         READING_POLICIES(42),
         /** The rollups or indexes with name on the tables of the schema objectId, whose kind has the tag secondaryId. */
         TABLE_OBJECT_NAME(43);

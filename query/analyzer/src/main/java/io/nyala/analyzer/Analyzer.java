@@ -92,7 +92,12 @@ public final class Analyzer {
     public SqlFunction analyzeFunction(SqlFunction function) {
         Scope scope = createScope(false, LiteralBinder.NONE).withClause(Clause.FUNCTION_BODY);
         Map<ViewBindings.TypedText, Object> literalValues = new LinkedHashMap<>();
-        SqlFunctionBinder.bindDefinition(scope, function, literalValues);
+        SqlFunctionBinder.bindDefinition(
+                scope,
+                function,
+                function.bodyForm() == SqlFunction.BodyForm.RETURN
+                        ? LiteralBinder.createRecording(context.evaluationContext(), literalValues)
+                        : LiteralBinder.NONE);
         return function.withBody(
                 function.bodyText(), scope.state().getFunctionExpansions().getCalledIdsByName(), literalValues);
     }

@@ -12,6 +12,7 @@ import io.nyala.analyzer.scope.StatementState;
 import io.nyala.common.NyalaException;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.dependency.Dependents;
 import io.nyala.parser.PortableText;
 import io.nyala.parser.SourceToken;
 import java.util.HashMap;
@@ -36,19 +37,32 @@ public final class FunctionPrinter {
     }
 
     /** Checks no privilege, because definitions are public. */
-    public static PrintedText formatBody(AnalysisContext context, SqlFunction function) {
-        return new FunctionPrinter(context, function).formatBody();
+    public static PrintedText formatBody(AnalysisContext context, int functionId, SqlFunction function) {
+        return new FunctionPrinter(context, function).formatBody(functionId);
     }
 
-    private PrintedText formatBody() {
+    private PrintedText formatBody(int functionId) {
         try {
             Scope scope = createScope(sourceMap);
+            LiteralBinder sessionBinder = LiteralBinder.createRecording(context.evaluationContext(), new HashMap<>());
+            LiteralBinder restoredBinder = switch (function.bodyForm()) {
+                case RETURN -> sessionBinder;
+                case QUOTED -> LiteralBinder.NONE;
+                // Its views and policies have fixed values, and can be printed only if those are the session's.
+                case UNRECORDED ->
+                    Dependents.hasStoredQueryCaller(context.snapshot(), functionId)
+                            ? sessionBinder.withoutClock()
+                            : LiteralBinder.NONE;
+            };
+            LiteralBinder binder = function.bodyForm() == SqlFunction.BodyForm.RETURN
+                    ? LiteralBinder.createForFunction(function, scope)
+                    : restoredBinder;
             Expression expected = SqlFunctionBinder.expandFunction(
-                    scope, function, SqlFunctionBinder.allocateArguments(scope, function));
+                    scope, function, SqlFunctionBinder.allocateArguments(scope, function), binder);
             for (boolean keepsLocalTimes : List.of(false, true)) {
-                String candidate = editText(keepsLocalTimes);
+                String candidate = editText(binder, keepsLocalTimes);
                 SqlFunction restored = function.withBody(candidate, Map.of(), Map.of());
-                if (SqlFunctionBinder.bindDefinition(createScope(null), restored, new HashMap<>())
+                if (SqlFunctionBinder.bindDefinition(createScope(null), restored, restoredBinder)
                         .equals(expected)) {
                     return new PrintedText(candidate, null);
                 }
@@ -65,18 +79,17 @@ public final class FunctionPrinter {
                 .withClause(Clause.FUNCTION_BODY);
     }
 
-    private String editText(boolean keepsLocalTimes) {
+    private String editText(LiteralBinder binder, boolean keepsLocalTimes) {
         List<SourceToken> tokens = SourceToken.listTokens(function.bodyText());
         NavigableMap<Integer, String> replacements = new TreeMap<>();
         sourceMap.functions.forEach(use -> replacements.putAll(use.listReplacements(function.bodyText(), tokens)));
-        if (function.bodyForm() == SqlFunction.BodyForm.RETURN) {
-            LiteralBinder binder = LiteralBinder.createForFunction(function, null, context.evaluationContext());
-            List<Integer> positions = tokens.stream().map(SourceToken::position).toList();
-            sourceMap.literalCasts.forEach((position, casts) -> replacements.put(
-                    positions.indexOf(position),
-                    SqlQuoting.quoteLiteral(
-                            new ViewLiteral(casts, binder, context.evaluationContext()).formatValue(keepsLocalTimes))));
-        }
+        List<Integer> positions = tokens.stream().map(SourceToken::position).toList();
+        sourceMap.literalCasts.forEach((position, casts) -> {
+            if (casts.stream().allMatch(cast -> binder.bindExpression(cast) instanceof Expression.Literal)) {
+                String value = new ViewLiteral(casts, binder, context.evaluationContext()).formatValue(keepsLocalTimes);
+                replacements.put(positions.indexOf(position), SqlQuoting.quoteLiteral(value));
+            }
+        });
         StringBuilder text = new StringBuilder(function.bodyText());
         replacements
                 .reversed()

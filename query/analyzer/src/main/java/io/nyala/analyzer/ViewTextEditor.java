@@ -307,6 +307,17 @@ final class ViewTextEditor {
                     formatColumn(policyTable.syntax().name().getName(), field, style));
             return;
         }
+        if (style == Style.QUALIFIED
+                && policyTable != null
+                && field.origin() == null
+                && hasWholeRowUse(policyTable)
+                && parts.equals(List.of(policyTable.syntax().name().getName()))) {
+            replaceTokens(
+                    getTokenIndex(reference.position()),
+                    1,
+                    quoteIdentifier(policyTable.relation().getName()) + ".*");
+            return;
+        }
         String qualifier = parts.size() > 1 ? parts.get(parts.size() - 2) : "";
         String name = formatColumn(qualifier, field, style);
         boolean isChanged = style.keepsNames()

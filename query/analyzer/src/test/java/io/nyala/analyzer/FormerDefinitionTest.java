@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.Parameters;
+import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.function.evaluator.ConstantFolder;
+import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
@@ -22,10 +25,14 @@ import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.metadata.state.Snapshots;
+import io.nyala.parser.SqlParser;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -86,6 +93,42 @@ class FormerDefinitionTest {
     @Test
     void viewDropsTheRecordedClockOfAFunctionWithoutForm() {
         assertThat(evaluateView(createCallingView("now", 5), "UTC")).isEqualTo(NOW_MICROS);
+    }
+
+    @Test
+    void functionWithoutFormIsPrintedWithTheValueOfItsView() {
+        createCallingView("1970-01-01", TOKYO_EPOCH_MICROS);
+
+        assertThat(printFunction()).isEqualTo(new PrintedText("'1970-01-01 00:00:00+09'", null));
+        snapshot = snapshot.withUncommitted(List.of(new Change.DropRelation(VIEW_ID, false)));
+        assertThat(printFunction()).isEqualTo(new PrintedText("'1970-01-01'", null));
+    }
+
+    @Test
+    void newViewRecordsTheLiteralOfAFunctionWithoutForm() {
+        createCallingView("1970-01-01", 0);
+
+        assertThat(new Analyzer(createContext("Asia/Tokyo"))
+                        .analyzeView(SqlParser.parseQuery("SELECT get_time()"))
+                        .bindings()
+                        .literalValues())
+                .containsValue(TOKYO_EPOCH_MICROS);
+    }
+
+    @Test
+    void nameThatContainsAClockWordIsBound() {
+        Expression cast = new Expression.Cast(
+                new Expression.Literal("known", DataType.UNKNOWN), DataType.of(TypeKind.REGCLASS), true);
+        LiteralBinder binder = LiteralBinder.createRecording(
+                new EvaluationContext(ZoneOffset.UTC, 0, 0, (_, _) -> 7L), new HashMap<>());
+
+        assertThat(binder.withoutClock().bindExpression(cast)).isEqualTo(new Expression.Literal(7L, cast.type()));
+    }
+
+    private PrintedText printFunction() {
+        SqlFunction function = SqlFunction.decodeFunction(
+                snapshot.getObjects().findObject(FUNCTION_ID).orElseThrow());
+        return FunctionPrinter.formatBody(createContext("Asia/Tokyo"), FUNCTION_ID, function);
     }
 
     /** Stores a function that returns literal, and a view that has recorded its value, as release 0.5 did. */

@@ -80,6 +80,32 @@ public record RowPolicy(
         return new ViewMetadata(new RelationHeader(id, table.getSchemaId(), name, table.getOwnerId()), condition);
     }
 
+    /** Returns this policy in a form that fails its readers until each condition is defined again. */
+    public RowPolicy withMissingDependency() {
+        return new RowPolicy(
+                id,
+                tableId,
+                name,
+                command,
+                isPermissive,
+                roleIds,
+                addMissingDependency(usingCondition),
+                addMissingDependency(checkCondition));
+    }
+
+    /** No relation has the id 0. */
+    private static @Nullable ViewDefinition addMissingDependency(@Nullable ViewDefinition condition) {
+        return condition == null
+                ? null
+                : new ViewDefinition(
+                        condition.sqlText(),
+                        condition.columns(),
+                        condition.searchPath(),
+                        Stream.concat(condition.dependencies().stream(), Stream.of(new Dependency(0, List.of())))
+                                .toList(),
+                        condition.extensions());
+    }
+
     public RowPolicy withRoleIds(List<Integer> newRoleIds) {
         return new RowPolicy(id, tableId, name, command, isPermissive, newRoleIds, usingCondition, checkCondition);
     }

@@ -41,13 +41,31 @@ public final class Dependents {
                 .toList();
     }
 
+    /** Whether a view or policy calls functionId, directly or through other functions. */
+    public static boolean hasStoredQueryCaller(MetadataSnapshot snapshot, int functionId) {
+        Set<Integer> visitedIds = new HashSet<>(Set.of(functionId));
+        for (Deque<Integer> pendingIds = new ArrayDeque<>(visitedIds); !pendingIds.isEmpty(); ) {
+            for (Dependent caller : listCallers(snapshot, pendingIds.pop())) {
+                if (snapshot.getObjects()
+                        .findObject(caller.id())
+                        .filter(object -> object.kind() == ObjectKind.FUNCTION)
+                        .isEmpty()) {
+                    return true;
+                } else if (visitedIds.add(caller.id())) {
+                    pendingIds.add(caller.id());
+                }
+            }
+        }
+        return false;
+    }
+
     /**
-     * Returns the sorted ids of the policies whose subqueries read the relation objectId, or any relation of the schema objectId,
-     * directly or through views.
+     * Returns the sorted ids of the policies that name the role objectId, or whose subqueries read the relation objectId or any
+     * relation of the schema objectId, directly or through views.
      */
     public static List<Integer> listReadingPolicyIds(MetadataSnapshot snapshot, int objectId) {
         return RowPolicy.listAllPolicies(snapshot).stream()
-                .filter(policy -> readsObject(snapshot, policy, objectId))
+                .filter(policy -> policy.roleIds().contains(objectId) || readsObject(snapshot, policy, objectId))
                 .map(RowPolicy::id)
                 .sorted()
                 .toList();

@@ -5,6 +5,7 @@ import static io.nyala.analyzer.scope.Errors.createError;
 import io.nyala.analyzer.expression.DeferredPlanner;
 import io.nyala.analyzer.expression.ExpressionBinder;
 import io.nyala.analyzer.expression.ProjectionBuilder;
+import io.nyala.analyzer.scope.CallMarkers;
 import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.Scope;
@@ -50,11 +51,14 @@ public final class AggregationPlanner {
     private final Map<Column, Expression> groupedInputs = new LinkedHashMap<>();
 
     private final @Nullable Column setIndexColumn;
+    private final boolean hasMarkedKey;
     private final PlanNode plan;
 
     public AggregationPlanner(Scope scope, GroupByClause groupBy, PlanNode input) {
         this.scope = scope;
         this.groupBy = groupBy;
+        this.hasMarkedKey = groupBy.getKeys().stream()
+                .anyMatch(key -> !CallMarkers.removeAllMarkers(key).equals(key));
         this.inputColumns = scope.namespace().getColumns();
 
         ProjectionBuilder projection = new ProjectionBuilder(scope, input);
@@ -200,6 +204,12 @@ public final class AggregationPlanner {
         if (keyIndex < 0 && expression instanceof Column) {
             keyIndex = groupBy.findKey(new Coalesce(List.of(expression), expression.type()));
         }
+        Expression body = CallMarkers.removeMarker(expression);
+        if (keyIndex < 0 && !body.equals(expression)) {
+            return rewriteExpression(body);
+        } else if (keyIndex < 0 && hasMarkedKey && usesUngroupedColumn(expression)) {
+            keyIndex = groupBy.findInlinedKey(expression);
+        }
         if (keyIndex >= 0) {
             return keyValues.get(keyIndex);
         }
@@ -212,18 +222,30 @@ public final class AggregationPlanner {
 
     /** Whether expression is no column, and can be computed above the aggregation from its operands. */
     private boolean usesOnlyKeyColumns(Expression expression) {
-        return !(expression instanceof Column)
-                && Expressions.getColumns(expression).stream()
-                        .allMatch(column -> !inputColumns.contains(column) || groupBy.findKey(column) >= 0);
+        return !(expression instanceof Column) && !usesUngroupedColumn(expression);
+    }
+
+    private boolean usesUngroupedColumn(Expression expression) {
+        return Expressions.getColumns(expression).stream()
+                .anyMatch(column -> inputColumns.contains(column) && groupBy.findKey(column) < 0);
     }
 
     /** In a subquery, an expression such as current_date or lower(key) does not mean an equal key. */
     private Expression rewriteOuterReferences(Expression expression) {
-        return expression instanceof Column || (groupBy.findKey(expression) >= 0 && !usesOnlyKeyColumns(expression))
-                ? rewriteExpression(expression)
-                : expression.withChildren(expression.getChildren().stream()
+        if (expression instanceof Column || (findAnyKey(expression) >= 0 && !usesOnlyKeyColumns(expression))) {
+            return rewriteExpression(expression);
+        }
+        Expression body = CallMarkers.removeMarker(expression);
+        return body.equals(expression)
+                ? expression.withChildren(expression.getChildren().stream()
                         .map(this::rewriteOuterReferences)
-                        .toList());
+                        .toList())
+                : rewriteOuterReferences(body);
+    }
+
+    private int findAnyKey(Expression expression) {
+        int keyIndex = groupBy.findKey(expression);
+        return keyIndex >= 0 ? keyIndex : groupBy.findInlinedKey(expression);
     }
 
     private Expression rewriteColumn(Column column) {
@@ -248,7 +270,7 @@ public final class AggregationPlanner {
     /** The result has one bit per argument, which is set if the row's grouping set lacks that argument. */
     private Expression buildGroupingValue(PendingGrouping grouping) {
         List<Integer> keyIndexes =
-                grouping.arguments().stream().map(groupBy::findKey).toList();
+                grouping.arguments().stream().map(this::findAnyKey).toList();
         if (keyIndexes.contains(-1)) {
             throw createError(
                     SqlState.GROUPING_ERROR,

@@ -4,6 +4,7 @@ import static io.nyala.analyzer.scope.Errors.createError;
 
 import io.nyala.analyzer.context.AnalyzerLimits;
 import io.nyala.analyzer.expression.CallBinder;
+import io.nyala.analyzer.scope.CallMarkers;
 import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.Namespace;
@@ -78,6 +79,15 @@ public final class GroupByClause {
         return keys.isEmpty()
                 ? -1
                 : canonicalKeys.indexOf(scope.state().getPlaceholders().getCanonicalForm(expression));
+    }
+
+    /** Like findKey, but a call of a SQL function equals its body. For an expression that has no other value in a group. */
+    int findInlinedKey(Expression expression) {
+        return canonicalKeys.stream()
+                .map(CallMarkers::removeAllMarkers)
+                .toList()
+                .indexOf(CallMarkers.removeAllMarkers(
+                        scope.state().getPlaceholders().getCanonicalForm(expression)));
     }
 
     private List<BitSet> expandElement(GroupingElement element) {

@@ -2,7 +2,7 @@ package io.nyala.analyzer.expression;
 
 import io.nyala.analyzer.context.AnalysisContext;
 import io.nyala.analyzer.context.SqlFunction;
-import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.scope.CallMarkers;
 import io.nyala.analyzer.scope.FunctionExpansions;
 import io.nyala.analyzer.scope.FunctionUse;
 import io.nyala.analyzer.scope.LiteralBinder;
@@ -75,51 +75,33 @@ public final class SqlFunctionBinder {
                             type,
                             CoercionContext.IMPLICIT)));
         }
-        Expression body = expandFunction(scope, function, values);
+        Expression body = expandFunction(scope, function, values, LiteralBinder.createForFunction(function, scope));
         return expansions.getDepth() == 0 ? markCall(scope, object.id(), values, body) : body;
     }
 
-    /**
-     * Grouping treats a call as an expression of all its arguments that differs from its body, and from the calls of other
-     * functions. Where that matters, returns body within a CASE that shows both, and that the optimizer removes.
-     */
+    /** Adds a marker where grouping could confuse the call with body. */
     private static Expression markCall(Scope scope, int functionId, List<Expression> arguments, Expression body) {
         Placeholders placeholders = scope.state().getPlaceholders();
         Set<Expression.Column> usedColumns = placeholders.getReferencedColumns(List.of(body));
         List<Expression> unusedArguments = arguments.stream()
                 .filter(argument -> !usedColumns.containsAll(placeholders.getReferencedColumns(List.of(argument))))
                 .toList();
-        if (unusedArguments.isEmpty() && !scope.hasGroupingSets()) {
-            return body;
-        }
-        List<Expression> conditions = new ArrayList<>(
-                List.of(Literal.FALSE, new Expression.IsNull(new Literal((long) functionId, DataType.BIGINT))));
-        unusedArguments.forEach(argument -> conditions.add(new Expression.IsNull(argument)));
-        return new Expression.Case(
-                List.of(new Expression.And(conditions)), List.of(new Literal(null, body.type())), body, body.type());
+        // A constant stays visible to the functions that need one, such as named_struct.
+        return unusedArguments.isEmpty() && (usedColumns.isEmpty() || !scope.hasGroupingSets())
+                ? body
+                : CallMarkers.addMarker(functionId, unusedArguments, body);
     }
 
     /** Returns the body of the stored function, with its own literals bound. arguments have the types of its parameters. */
-    public static Expression expandFunction(Scope scope, SqlFunction function, List<Expression> arguments) {
-        LiteralBinder literalBinder = LiteralBinder.createForFunction(
-                function,
-                scope.views().isEmpty() ? null : scope.views().getLast(),
-                scope.state().getContext().evaluationContext());
+    public static Expression expandFunction(
+            Scope scope, SqlFunction function, List<Expression> arguments, LiteralBinder literalBinder) {
         return scope.state()
                 .getFunctionExpansions()
                 .expandFunction(function, arguments, literalBinder, () -> bindBody(scope, function, arguments));
     }
 
-    /**
-     * Returns the body of a function that is being defined, on the columns of allocateArguments.
-     *
-     * @param literalValues receives the values that the function has to store
-     */
-    public static Expression bindDefinition(
-            Scope scope, SqlFunction function, Map<ViewBindings.TypedText, Object> literalValues) {
-        LiteralBinder literalBinder = function.bodyForm() == SqlFunction.BodyForm.RETURN
-                ? LiteralBinder.createRecording(scope.state().getContext().evaluationContext(), literalValues)
-                : LiteralBinder.NONE;
+    /** Returns the body of a function that is being defined, on the columns of allocateArguments. */
+    public static Expression bindDefinition(Scope scope, SqlFunction function, LiteralBinder literalBinder) {
         return literalBinder.bindBody(bindBody(scope, function, allocateArguments(scope, function)), _ -> false);
     }
 

@@ -230,7 +230,7 @@ public final class PolicyPlanner {
         if (policy.hasMissingDependency(context.snapshot())) {
             throw new NyalaException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "policy \"%s\" for table \"%s\" uses a relation or column that has been dropped"
+                            "policy \"%s\" for table \"%s\" uses a relation or column that has been dropped or retyped"
                                     .formatted(policy.name(), table.getName()))
                     .withHint("The table's owner must alter or drop the policy.");
         }

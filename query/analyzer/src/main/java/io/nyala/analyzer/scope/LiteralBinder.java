@@ -19,6 +19,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.text.SqlQuoting;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
@@ -46,7 +47,10 @@ public final class LiteralBinder {
     public static final LiteralBinder NONE = new LiteralBinder(_ -> null);
 
     private static final Pattern CLOCK_WORDS =
-            Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+            Pattern.compile("(?<![a-z])(now|today|tomorrow|yesterday)(?![a-z])", Pattern.CASE_INSENSITIVE);
+
+    /** The indexes of primary keys have the OIDs from here on, and are no objects of the catalog. */
+    private static final long FIRST_KEY_OID = 1 << 30;
 
     private final Function<Cast, @Nullable Object> valueFinder;
 
@@ -87,7 +91,7 @@ public final class LiteralBinder {
         EvaluationContext zonedContext = new EvaluationContext(
                 reader.zone(), reader.transactionStartMicros(), reader.statementStartMicros(), functions);
         return new LiteralBinder(cast ->
-                requireNonNullElseGet(bindings.literalValues().get(getTypedText(cast)), () -> {
+                requireNonNullElseGet(findRecordedValue(bindings.literalValues(), cast, context), () -> {
                     Object value = evaluateCast(cast, neutralContext);
                     if (bindings.dialect().equals(ViewDialect.INITIAL)
                             && !value.equals(evaluateCast(cast, zonedContext))) {
@@ -105,26 +109,58 @@ public final class LiteralBinder {
     }
 
     /**
-     * Uses the values that function has recorded. A view that an earlier release stored has those of the functions that it
-     * calls, and keeps them, unless they come from the clock.
+     * Uses the values that function has recorded. One without a form has none. As in release 0.5, each view or policy that calls it
+     * records them instead, except for those that come from the clock.
      *
-     * @param view the view or policy that calls function, if any
+     * @param scope that of the call
      */
-    public static LiteralBinder createForFunction(
-            SqlFunction function, @Nullable ViewExpansion view, EvaluationContext context) {
-        if (function.bodyForm() != SqlFunction.BodyForm.UNRECORDED || view == null) {
-            return new LiteralBinder(cast -> function.literalValues().get(getTypedText(cast)));
+    public static LiteralBinder createForFunction(SqlFunction function, Scope scope) {
+        AnalysisContext context = scope.state().getContext();
+        if (function.bodyForm() != SqlFunction.BodyForm.UNRECORDED) {
+            return new LiteralBinder(cast -> findRecordedValue(function.literalValues(), cast, context));
+        } else if (scope.views().isEmpty()) {
+            return scope.state().readsRows()
+                    ? NONE
+                    : scope.state().getLiteralBinder().withoutClock();
         }
+        Map<TypedText, Object> values = scope.views().getLast().getBindings().literalValues();
         return new LiteralBinder(cast -> {
-            TypedText literal = getTypedText(cast);
-            Object value = view.getBindings().literalValues().get(literal);
-            // A value that the session would read anyway stays unbound, so that the view can be printed.
-            return value == null
-                            || CLOCK_WORDS.matcher(literal.text()).find()
-                            || ConstantFolder.foldConstants(cast, context).equals(new Literal(value, cast.type()))
-                    ? null
-                    : value;
-        });
+                    Object value = findRecordedValue(values, cast, context);
+                    // A value that the session would read anyway stays unbound, so that the view can be printed.
+                    return ConstantFolder.foldConstants(cast, context.evaluationContext())
+                                    .equals(new Literal(value, cast.type()))
+                            ? null
+                            : value;
+                })
+                .withoutClock();
+    }
+
+    /** Returns a binder that keeps literals such as 'today'. */
+    public LiteralBinder withoutClock() {
+        return new LiteralBinder(cast -> !FunctionRegistry.requiresCoordinator(cast)
+                        && CLOCK_WORDS.matcher(getTypedText(cast).text()).find()
+                ? null
+                : valueFinder.apply(cast));
+    }
+
+    /** Throws if the value is a relation that has been dropped, whose OID would silently match nothing. */
+    private static @Nullable Object findRecordedValue(
+            Map<TypedText, Object> values, Cast cast, AnalysisContext context) {
+        TypedText literal = getTypedText(cast);
+        Object value = values.get(literal);
+        if (cast.type().kind() == TypeKind.REGCLASS
+                && value instanceof Long oid
+                && oid >= MetadataSnapshot.FIRST_OBJECT_ID
+                && oid < FIRST_KEY_OID
+                && !literal.text().equals(oid.toString())
+                && context.snapshot().findRelation(oid.intValue()).isEmpty()
+                && context.snapshot().getObjects().findObject(oid.intValue()).isEmpty()) {
+            throw new NyalaException(
+                            SqlState.UNDEFINED_TABLE,
+                            "the relation that the literal '" + literal.text() + "' named has been dropped")
+                    .withHint("Define the view, policy or function that has the literal again.");
+        }
+        return value;
     }
 
     /** Returns expression as a cast of a string literal, or null if it is not one. */

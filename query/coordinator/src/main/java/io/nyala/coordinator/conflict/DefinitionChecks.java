@@ -76,7 +76,8 @@ final class DefinitionChecks {
                     addDependents(Aspect.CALLERS, targetId);
                 }
             }
-            case Change.DropRelation _, Change.DropSchema _ -> addDependents(Aspect.READING_POLICIES, targetId);
+            case Change.DropRelation _, Change.DropSchema _, Change.DropRole _ ->
+                addDependents(Aspect.READING_POLICIES, targetId);
             case Change.OverwritePartitions overwrite -> addAppend(targetId, overwrite.files(), overwrite.statistics());
             case Change.DropPartitions drop ->
                 drop.conditions().forEach(condition -> addColumn(targetId, condition.columnId()));
@@ -156,7 +157,11 @@ final class DefinitionChecks {
         object.columnIds().forEach(columnId -> addColumn(object.parentId(), columnId));
         addFunctions(FunctionCalls.listCalledIds(object));
         if (object.kind() == ObjectKind.POLICY) {
-            RowPolicy.decodePolicy(object).streamConditions().forEach(this::addSources);
+            RowPolicy policy = RowPolicy.decodePolicy(object);
+            policy.streamConditions().forEach(this::addSources);
+            policy.roleIds().stream()
+                    .flatMap(roleId -> base.findRole(roleId).stream())
+                    .forEach(role -> keys.add(DefinitionKey.ofRoleName(role.name())));
         }
     }
 
@@ -175,7 +180,8 @@ final class DefinitionChecks {
 
     private void addDependents(Aspect aspect, int objectId) {
         if (base.hasFeature(Feature.DEPENDENT_KEYS)
-                && base.findOwnerId(objectId).isPresent()) {
+                && (base.findOwnerId(objectId).isPresent()
+                        || base.findRole(objectId).isPresent())) {
             keys.add(DefinitionKey.ofObject(aspect, objectId));
         }
     }

@@ -166,7 +166,7 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
     }
 
     private PrintedText printBody(CatalogView catalog) {
-        return FunctionPrinter.formatBody(CatalogRelation.createPrintingContext(catalog), function);
+        return FunctionPrinter.formatBody(CatalogRelation.createPrintingContext(catalog), (int) oid, function);
     }
 
     private String formatSource(CatalogView catalog) {

@@ -79,7 +79,7 @@ final class PgPolicyTables {
                 .formatCondition();
         if (policy.hasMissingDependency(catalog.getSnapshot())) {
             // The name of a missing column may have resolved to another one.
-            printed = new PrintedText(printed.text(), "it uses a relation or column that has been dropped");
+            printed = new PrintedText(printed.text(), "it uses a relation or column that has been dropped or retyped");
         }
         return printed.formatMarkedText("policy \"%s\" for table %s.%s"
                 .formatted(policy.name(), catalog.getSnapshot().getSchemaName(table), table.getName()));

@@ -37,7 +37,7 @@ class StoredDefinitionTest extends ClientTestBase {
             CREATE MATERIALIZED VIEW m AS SELECT area, rate, %1$s_lib.get_tax(2) AS tax FROM %1$s_lib.members;
             CREATE POLICY everyone ON shipments USING (true);
             CREATE POLICY own_area ON shipments AS RESTRICTIVE
-                USING (EXISTS (SELECT 1 FROM %1$s_lib.members WHERE area = region AND member = current_user));
+                USING (EXISTS (SELECT 1 FROM %1$s_lib.members WHERE area = region AND member = current_user AND rate > 0));
             CREATE POLICY light ON shipments AS RESTRICTIVE USING (%1$s_lib.get_tax(kg) < 1000);
             CREATE POLICY unblocked ON shipments AS RESTRICTIVE USING (NOT EXISTS (SELECT FROM %1$s_lib.blocked b WHERE b.id = shipments.id));
             CREATE INDEX by_id ON shipments (id);
@@ -65,6 +65,8 @@ class StoredDefinitionTest extends ClientTestBase {
                 "ALTER TABLE %1$s_lib.members RENAME area TO region",
                 "ALTER TABLE %1$s_lib.members ADD COLUMN region text",
                 "ALTER TABLE shipments ADD COLUMN area text",
+                "CREATE POLICY whole ON shipments AS RESTRICTIVE USING (to_json(shipments) ->> 'id' <> '9' AND (shipments).kg > 0);"
+                        + " ALTER TABLE shipments RENAME TO renamed",
                 "ALTER TABLE %1$s_lib.members RENAME TO shipments; ALTER TABLE %1$s_lib.shipments RENAME area TO region",
                 "ALTER TABLE shipments RENAME TO b; CREATE VIEW shipments AS SELECT 1",
                 "ALTER VIEW %1$s_lib.blocked RENAME id TO kg; ALTER VIEW %1$s_lib.blocked SET SCHEMA %1$s",
@@ -108,12 +110,17 @@ class StoredDefinitionTest extends ClientTestBase {
             SELECT 1 | DROP FUNCTION %1$s_lib.get_tax | 2BP01 | function "get_gross(bigint)"
             SELECT 1 | DROP VIEW %1$s_lib.blocked | 2BP01 | policy "unblocked"
             DROP VIEW v; DROP MATERIALIZED VIEW m | ALTER TABLE %1$s_lib.members DROP area | 2BP01 | policy "own_area"
+            CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON n USING (to_json(n)::text <> 'a') | ALTER TABLE n ALTER x TYPE numeric(8,2) | 0A000 | policy "p"
+            CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON shipments USING ((SELECT json_agg(x)::text FROM n) <> 'a') | ALTER TABLE n ALTER x TYPE numeric(8,2) | 0A000 | policy "p"
+            CREATE TABLE n (x int); CREATE POLICY p ON n USING (x IN (1, 2.00000000000000000001)) | ALTER TABLE n ALTER x TYPE float8 | 0A000 | policy "p"
+            CREATE TABLE n (x int); CREATE FUNCTION get_size() RETURNS bigint RETURN pg_relation_size('n'); DROP TABLE n; CREATE TABLE n (x int) | SELECT get_size() | 42P01 | literal 'n'
+            CREATE TABLE n (x int); CREATE VIEW w AS SELECT pg_relation_size('n'); DROP TABLE n; CREATE TABLE n (x int) | TABLE w | 42P01 | literal 'n'
             DROP VIEW v | ALTER TABLE shipments ALTER kg TYPE numeric(12,2) | 0A000 | policy "light"
             DROP VIEW v; CREATE POLICY p ON shipments USING (id / 2 <> 1) | ALTER TABLE shipments ALTER id TYPE numeric(12,2) | 0A000 | policy "p"
             DROP VIEW v; DROP MATERIALIZED VIEW m; CREATE POLICY p ON shipments USING ('1.25' IN (SELECT rate::text FROM %1$s_lib.members)) | ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | 0A000 | policy "p"
             DROP VIEW v | ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | 0A000 | view m
             DROP VIEW v; DROP MATERIALIZED VIEW m; ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | UNDROP TABLE m | 0A000 | column "rate" of materialized view "m"
-            DROP MATERIALIZED VIEW m; DROP VIEW v; ALTER TABLE %1$s_lib.members DROP rate | UNDROP TABLE m | 42P01 | materialized view "m"
+            DROP MATERIALIZED VIEW m; DROP VIEW v; ALTER TABLE %1$s_lib.members DROP rate CASCADE | UNDROP TABLE m | 42P01 | materialized view "m"
             CREATE MATERIALIZED VIEW n AS SELECT get_gross(1); DROP MATERIALIZED VIEW n; DROP FUNCTION get_gross | UNDROP TABLE n | 42P01 | materialized view "n"
             CREATE VIEW w AS SELECT 1.5::numeric(3,1) AS x; CREATE MATERIALIZED VIEW n AS TABLE w | CREATE OR REPLACE VIEW w AS SELECT 1.25::numeric(3,2) AS x | 0A000 | materialized view "n"
             CREATE VIEW w AS SELECT 1.5::numeric(3,1) AS x; CREATE VIEW u AS TABLE w; CREATE MATERIALIZED VIEW n AS TABLE u | CREATE OR REPLACE VIEW w AS SELECT 1.25::numeric(3,2) AS x | 0A000 | materialized view "n"
@@ -131,6 +138,7 @@ class StoredDefinitionTest extends ClientTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             DROP VIEW %1$s_lib.blocked | 55000 | policy "unblocked"
+            ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | 55000 | policy "own_area"
             ALTER TABLE %1$s_lib.members DROP area | 55000 | policy "own_area"
             DROP FUNCTION get_gross; DROP FUNCTION get_quoted; DROP FUNCTION %1$s_lib.get_tax; CREATE FUNCTION %1$s_lib.get_tax(bigint) RETURNS bigint RETURN 0 | 42883 | policy "light"
             """)
@@ -194,6 +202,7 @@ class StoredDefinitionTest extends ClientTestBase {
             CREATE POLICY p ON %1$s_moved.allowed USING (kg / 2 <> 1) | ALTER TABLE %1$s_moved.allowed ALTER kg TYPE numeric(12,2)
             CREATE POLICY p ON shipments USING (id IN (SELECT kg / 2 FROM %1$s_moved.allowed)) | ALTER TABLE %1$s_moved.allowed ALTER kg TYPE numeric(12,2)
             CREATE INDEX by_id ON %1$s_moved.allowed (id) | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
+            CREATE POLICY p ON shipments TO %1$s_other USING (true) | DROP ROLE %1$s_other
             CREATE INDEX same ON shipments (kg) | CREATE INDEX same ON m (area)
             CREATE INDEX allowed_kg ON shipments (kg) | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
             """)
@@ -201,7 +210,7 @@ class StoredDefinitionTest extends ClientTestBase {
         List<String> statements = List.of(creation.formatted(schemaName), change.formatted(schemaName));
         for (List<String> order : List.of(statements, statements.reversed())) {
             execute("""
-                    CREATE SCHEMA %1$s_moved; CREATE TABLE %1$s_moved.allowed (id int, kg int);
+                    CREATE ROLE %1$s_other; CREATE SCHEMA %1$s_moved; CREATE TABLE %1$s_moved.allowed (id int, kg int);
                     CREATE INDEX allowed_kg ON %1$s_moved.allowed (kg);
                     CREATE VIEW allowed_ids AS SELECT id FROM %1$s_moved.allowed""".formatted(schemaName));
             execute("BEGIN", order.getFirst());
@@ -213,7 +222,7 @@ class StoredDefinitionTest extends ClientTestBase {
                     .extracting("SQLState")
                     .isIn("40001", "42P01", "3F000");
             execute(
-                    "DROP SCHEMA IF EXISTS %1$s, %1$s_lib, %1$s_moved CASCADE; DROP ROLE %1$s_reader; CREATE SCHEMA %1$s"
+                    "DROP SCHEMA IF EXISTS %1$s, %1$s_lib, %1$s_moved CASCADE; DROP ROLE IF EXISTS %1$s_reader, %1$s_other; CREATE SCHEMA %1$s"
                             .formatted(schemaName));
             createDefinitions();
         }

@@ -12,12 +12,15 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
-import io.nyala.vector.type.PhysicalType;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -25,6 +28,8 @@ import java.util.function.Consumer;
  * but a division of integers, a cast to text or the call of a SQL function may not.
  */
 public final class PolicyTypes {
+    private static final Set<TypeKind> PRINTED_KINDS = Set.of(TypeKind.JSON, TypeKind.JSONB);
+
     private PolicyTypes() {}
 
     /** Passes changes to changeAdder, and throws if one of them retypes a column under such an operation of a policy. */
@@ -47,8 +52,8 @@ public final class PolicyTypes {
                         && dependency.columnIds().contains(alter.columnId()))) {
             return;
         }
-        Optional<List<String>> previousOperations = listOperations(policy, previousScope);
-        if (previousOperations.isPresent() && !previousOperations.equals(listOperations(policy, scope))) {
+        Optional<List<String>> previousOperations = listOperations(policy, alter, previousScope);
+        if (previousOperations.isPresent() && !previousOperations.equals(listOperations(policy, alter, scope))) {
             MetadataSnapshot snapshot = scope.getSnapshot();
             Column column = snapshot.findTable(alter.tableId())
                     .flatMap(table -> table.findColumn(alter.columnId()))
@@ -67,46 +72,109 @@ public final class PolicyTypes {
     }
 
     /** Describes the operations of policy that depend on their types. Returns nothing if it cannot be analyzed. */
-    private static Optional<List<String>> listOperations(RowPolicy policy, SnapshotScope scope) {
+    private static Optional<List<String>> listOperations(
+            RowPolicy policy, Change.AlterColumnType alter, SnapshotScope scope) {
         TableMetadata table = scope.getSnapshot().findTable(policy.tableId()).orElseThrow();
         List<String> operations = new ArrayList<>();
         try {
-            policy.streamConditions()
-                    .map(condition -> scope.analyzer().planUncheckedView(policy.toView(table, condition)))
-                    .forEach(root -> PlanExpressions.rewriteExpressions(
-                            root,
-                            expression -> Expressions.rewriteBottomUp(expression, node -> {
-                                describeOperation(node).ifPresent(operations::add);
-                                return node;
-                            })));
+            for (ViewDefinition condition : policy.streamConditions().toList()) {
+                PlanNode root = scope.analyzer().planUncheckedView(policy.toView(table, condition));
+                PlanExpressions.rewriteExpressions(
+                        root,
+                        expression -> Expressions.rewriteBottomUp(expression, node -> {
+                            describeOperation(node, alter.newType()).ifPresent(operations::add);
+                            return node;
+                        }));
+                PlanTraversal.visitNodes(root, node -> {
+                    if (node instanceof PlanNode.Aggregate aggregate) {
+                        aggregate
+                                .calls()
+                                .forEach(call -> operations.add(
+                                        describePrinted(call.outputs().getFirst(), call.arguments())));
+                    } else if (node instanceof PlanNode.Window window) {
+                        window.calls()
+                                .forEach(call -> operations.add(describePrinted(call.output(), call.arguments())));
+                    }
+                });
+            }
         } catch (NyalaException _) {
             return Optional.empty();
         }
         return Optional.of(operations);
     }
 
-    private static Optional<String> describeOperation(Expression node) {
-        boolean printsOperands = node.type().getPhysicalType() == PhysicalType.BYTES
-                && node.type().kind() != TypeKind.NUMERIC;
-        String operandTypes = node.getChildren().stream()
-                .map(operand -> describeType(operand.type(), printsOperands))
-                .toList()
-                .toString();
+    private static Optional<String> describeOperation(Expression node, DataType newType) {
         return switch (node) {
-            case Expression.Call call -> Optional.of(call.name() + operandTypes);
+            case Expression.Call call ->
+                Optional.of(call.name()
+                        + call.arguments().stream()
+                                .map(argument -> describeKind(argument.type()))
+                                .toList()
+                        + (call.name().equals("$field") ? "" : describePrinted(call, call.arguments())));
             case Expression.Cast cast
-            when printsOperands && !cast.operand().type().kind().isCharacter() -> Optional.of(operandTypes);
+            when !cast.operand().type().kind().isCharacter() ->
+                Optional.of(describePrinted(cast, List.of(cast.operand())))
+                        .filter(description -> !description.isEmpty());
             // '0.1' is another number as a real than as a double precision.
             case Expression.Literal literal when literal.type().kind() == TypeKind.REAL -> Optional.of("real");
+            // A comparison of floating-point numbers rounds a numeric operand.
+            case Expression.Condition _
+            when newType.containsKind(kind -> kind == TypeKind.DOUBLE)
+                    && node.getChildren().stream()
+                            .anyMatch(operand -> operand.type().kind() == TypeKind.NUMERIC) -> Optional.of("numeric");
             default -> Optional.empty();
         };
     }
 
+    /** Describes the types of operands if result may contain their text, and otherwise returns the empty string. */
+    private static String describePrinted(Expression result, List<? extends Expression> operands) {
+        return result.type().kind().isCharacter()
+                        || PRINTED_KINDS.contains(result.type().kind())
+                ? operands.stream()
+                        .map(operand -> describeType(operand.type()))
+                        .toList()
+                        .toString()
+                : "";
+    }
+
+    private static String describeType(DataType type) {
+        return describeKind(type)
+                + (type.kind() == TypeKind.NUMERIC ? type.scale() : "")
+                + type.children().stream().map(PolicyTypes::describeType).toList();
+    }
+
     /** Omits the differences that change no result. */
-    private static String describeType(DataType type, boolean includesScale) {
+    private static String describeKind(DataType type) {
         TypeKind kind = type.kind();
-        return kind.isInteger()
-                ? "integer"
-                : kind.isCharacter() ? "text" : includesScale ? kind + " " + type.scale() : kind.name();
+        return kind.isInteger() ? "integer" : kind.isCharacter() ? "text" : kind.name();
+    }
+
+    /**
+     * Whether a table that policy reads has widened a column since version, other than to a longer integer or text. No statement
+     * could check that against the policy of a dropped table.
+     */
+    static boolean readsRetypedColumn(MetadataSnapshot snapshot, RowPolicy policy, long version) {
+        return policy.streamDependencies()
+                .filter(dependency -> dependency.relationId() != policy.tableId())
+                .anyMatch(dependency -> {
+                    TableMetadata table =
+                            snapshot.findTable(dependency.relationId()).orElse(null);
+                    return table != null
+                            && findVersion(snapshot, table, version).getColumns().stream()
+                                    .filter(column -> dependency.columnIds().contains(column.id()))
+                                    .anyMatch(column -> table.findColumn(column.id())
+                                            .filter(current -> !describeType(current.type())
+                                                    .equals(describeType(column.type())))
+                                            .isPresent());
+                });
+    }
+
+    /** Returns table itself if version has expired, or if the table was dropped at that time too. */
+    private static TableMetadata findVersion(MetadataSnapshot snapshot, TableMetadata table, long version) {
+        try {
+            return snapshot.getHistory().getTable(table.getId(), version);
+        } catch (NyalaException _) {
+            return table;
+        }
     }
 }

@@ -38,7 +38,7 @@ public record UndropCommand(QualifiedName name) implements Command {
                     int tableId = table.header().id();
                     MaterializedViewStatements.checkRestoredTable(context, tableId);
                     TableObjects.checkNames(context, tableId);
-                    checkPolicies(context, tableId);
+                    checkPolicies(context, tableId, table.version() - 1);
                     return CommandResult.ofTag("UNDROP TABLE");
                 }
             }
@@ -50,19 +50,22 @@ public record UndropCommand(QualifiedName name) implements Command {
     }
 
     /**
-     * Removes the roles that have been dropped from the policies of tableId. A policy that uses another dropped object stays, and
+     * Removes the roles that have been dropped from the policies of tableId. A policy that uses another dropped or retyped object stays, and
      * fails its readers: refusing the table would lose its rows, and dropping the policy would reveal them.
      */
-    private static void checkPolicies(StatementContext context, int tableId) {
+    private static void checkPolicies(StatementContext context, int tableId, long lastVersion) {
         MetadataSnapshot snapshot = context.getScope().getSnapshot();
-        for (RowPolicy policy : RowPolicy.listPolicies(snapshot, tableId)) {
+        for (RowPolicy stored : RowPolicy.listPolicies(snapshot, tableId)) {
+            RowPolicy policy = PolicyTypes.readsRetypedColumn(snapshot, stored, lastVersion)
+                    ? stored.withMissingDependency()
+                    : stored;
             List<Integer> roleIds = policy.roleIds().stream()
                     .filter(id -> id == Role.PUBLIC_ID || snapshot.findRole(id).isPresent())
                     .toList();
             if (roleIds.isEmpty()) {
                 context.addChange(new Change.DropObject(policy.id()));
                 continue;
-            } else if (!roleIds.equals(policy.roleIds())) {
+            } else if (!stored.equals(policy.withRoleIds(roleIds))) {
                 context.addChange(
                         new Change.ReplaceObject(policy.withRoleIds(roleIds).toObject()));
             }
@@ -72,7 +75,7 @@ public record UndropCommand(QualifiedName name) implements Command {
                 context.getSession()
                         .sendNotice(Notice.ofWarning(
                                 SqlState.WARNING,
-                                "policy \"%s\" uses a relation, column or function that has been dropped, so the statements that it applies to fail until that table is restored, or the policy is altered or dropped"
+                                "policy \"%s\" uses a relation, column or function that has been dropped or retyped, so the statements that it applies to fail until that table is restored, or the policy is altered or dropped"
                                         .formatted(policy.name())));
             }
         }
