@@ -76,33 +76,48 @@ public final class IcebergSource implements TableSource {
     private static final int MANIFEST_THREAD_COUNT = 4;
 
     private static final int TASKS_PER_ROUND = 4096;
+    private static final int MAX_FORMER_UUID_COUNT = 100;
 
-    /** @param inputDigest identifies the metadata and the options from which the table's entries were derived */
+    /**
+     * @param inputDigest identifies the metadata and the options from which the table's entries were derived
+     * @param formerUuids those of the Iceberg tables that the table has read before, oldest first
+     */
     private record State(
             String tableUuid,
             long inputDigest,
             int lastFieldId,
             Map<Integer, Integer> columnIdsByFieldId,
-            int derivationVersion) {
+            int derivationVersion,
+            List<String> formerUuids) {
         static State readState(@Nullable TableMetadata table) {
             BinaryReader reader = new BinaryReader(
                     table == null
                             ? ByteString.EMPTY
                             : RefreshState.readState(table).sourceState());
             return reader.isAtEnd()
-                    ? new State("", 0, 0, Map.of(), DERIVATION_VERSION)
+                    ? new State("", 0, 0, Map.of(), DERIVATION_VERSION, List.of())
                     : new State(
                             reader.readString(),
                             reader.readLong(),
                             reader.readInt(),
                             reader.readMap(reader::readInt, reader::readInt),
-                            reader.isAtEnd() ? 0 : reader.readInt());
+                            reader.isAtEnd() ? 0 : reader.readInt(),
+                            reader.isAtEnd() ? List.of() : reader.readList(reader::readString));
         }
 
         ByteString encodeState() {
             return new BinaryWriter()
-                    .writeFields(tableUuid, inputDigest, lastFieldId, columnIdsByFieldId, derivationVersion)
+                    .writeFields(
+                            tableUuid, inputDigest, lastFieldId, columnIdsByFieldId, derivationVersion, formerUuids)
                     .toBytes();
+        }
+
+        /** Returns formerUuids for a refresh that reads the table with newUuid. */
+        List<String> listFormerUuids(String newUuid) {
+            List<String> uuids = Stream.concat(formerUuids.stream(), Stream.of(tableUuid))
+                    .filter(uuid -> !uuid.isEmpty() && !uuid.equals(newUuid))
+                    .toList();
+            return uuids.subList(Math.max(0, uuids.size() - MAX_FORMER_UUID_COUNT), uuids.size());
         }
     }
 
@@ -140,9 +155,11 @@ public final class IcebergSource implements TableSource {
         nameMapping = IcebergErrors.readMetadata(metadata.location(), () -> NameMappingParser.fromJson(mappingText));
     }
 
-    /** Returns the UUID of the Iceberg table that the last refresh of table has read. */
-    public static String readTableUuid(TableMetadata table) {
-        return State.readState(table).tableUuid;
+    /** Whether table reads, or has read, the Iceberg table that other reads. */
+    public static boolean hasReadSourceOf(TableMetadata table, TableMetadata other) {
+        State state = State.readState(table);
+        String uuid = State.readState(other).tableUuid;
+        return state.tableUuid.equals(uuid) || state.formerUuids.contains(uuid);
     }
 
     /** A column whose new type is no widening is replaced. If the Iceberg table itself was replaced, columns correspond by name. */
@@ -209,7 +226,8 @@ public final class IcebergSource implements TableSource {
                         List.of(snapshot, metadata.currentSchemaId(), createMapping(PartitionSpec.unpartitioned()))),
                 metadata.lastColumnId(),
                 columnIdsByFieldId,
-                DERIVATION_VERSION);
+                DERIVATION_VERSION,
+                State.readState(table).listFormerUuids(getUuid()));
         Set<Long> changedIds = ConcurrentHashMap.newKeySet();
         if (verifiesVersions) {
             addChangedFileIds(table, changedIds);

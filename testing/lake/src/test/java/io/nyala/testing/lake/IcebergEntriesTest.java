@@ -187,6 +187,27 @@ class IcebergEntriesTest extends IcebergTestBase {
                 .contains("only DROP TABLE", "no default privileges", "dropping table \"" + name + ".unrestricted");
     }
 
+    @Test
+    void tableThatWasSwappedOutGetsNoDefaultPrivileges() throws Exception {
+        String name = schemaName + "_lake";
+        appendRow(createTable("t", SCHEMA, BY_REGION, 2), 1, "secret", "north");
+        execute("""
+          CREATE ROLE %1$s; CREATE EXTERNAL SCHEMA %1$s FROM ICEBERG CATALOG rest NAMESPACE '%2$s';
+          ALTER DEFAULT PRIVILEGES IN SCHEMA %1$s GRANT SELECT ON TABLES TO %1$s;
+          GRANT SELECT ON %1$s.t TO %1$s; ALTER TABLE %1$s.t ENABLE ROW LEVEL SECURITY""".formatted(name, schemaName));
+        for (String oldName : List.of("first", "second")) {
+            renameTable("t", oldName);
+            createTable("t", SCHEMA, BY_REGION, 2);
+            execute("REFRESH TABLE " + name + ".t");
+        }
+        createTable("other", SCHEMA, BY_REGION, 2);
+        execute("REFRESH SCHEMA " + name);
+        assertThat(queryRows(
+                        "SELECT n FROM unnest(ARRAY['first', 'second', 'other']) n WHERE has_table_privilege('%1$s', '%1$s.' || n, 'SELECT')"
+                                .formatted(name)))
+                .containsExactly("other");
+    }
+
     private void renameTable(String name, String newName) {
         catalog.renameTable(TableIdentifier.of(schemaName, name), TableIdentifier.of(schemaName, newName));
     }

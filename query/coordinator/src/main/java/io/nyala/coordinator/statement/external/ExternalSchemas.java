@@ -155,13 +155,13 @@ final class ExternalSchemas {
         List<Grant> grants = snapshot.getGrants(tableId).stream()
                 .filter(grant -> grant.granteeId() != table.getOwnerId())
                 .toList();
-        String uuid = IcebergSource.readTableUuid(table);
+
         if (!grants.isEmpty()
                 && formerSnapshot
                         .getTables()
                         .anyMatch(other -> other.isExternal()
                                 && ExternalDefinition.of(other).isIceberg()
-                                && IcebergSource.readTableUuid(other).equals(uuid)
+                                && IcebergSource.hasReadSourceOf(other, table)
                                 && isRestricted(formerSnapshot, other))) {
             context.addChanges(grants.stream()
                     .map(grant ->
