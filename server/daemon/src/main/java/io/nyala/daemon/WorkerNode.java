@@ -49,6 +49,7 @@ import io.nyala.storage.derived.DerivedStore;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
+import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.storage.local.StorageDirectories;
 import io.nyala.storage.service.StorageService;
 import io.nyala.topic.Topic;
@@ -464,17 +465,23 @@ final class WorkerNode implements Node {
         Optional<DiskLimit> limit =
                 settings.findValue(DaemonSetting.SPILL_LIMIT).map(DiskLimit::ofBytes);
         long thresholdBytes = settings.findValue(DaemonSetting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD);
+        int aggregationDivisor = settings.getValue(DaemonSetting.AGGREGATION_DIVISOR);
         if (spillsToStorageDirectories(settings)) {
             return new SpillConfig(
                     () -> disks.chooseScratchDirectory("spill"),
                     limit.orElse(new DiskLimit(() -> disks.getUsableBytes() / 2)),
-                    thresholdBytes);
+                    thresholdBytes,
+                    aggregationDivisor);
         }
         Path directory = settings.findValue(DaemonSetting.SPILL_DIRECTORY)
                 .orElse(settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("spill"));
         try {
             DiskLimit defaultLimit = DiskLimit.ofFreeSpace(Files.createDirectories(directory), 2);
-            return new SpillConfig(directory, limit.orElse(defaultLimit), thresholdBytes);
+            return new SpillConfig(
+                    () -> new ScratchDirectory(directory),
+                    limit.orElse(defaultLimit),
+                    thresholdBytes,
+                    aggregationDivisor);
         } catch (IOException e) {
             throw new NyalaException(
                     SqlState.CONFIG_FILE_ERROR, "cannot use spill-directory " + directory + ": " + e, e);

@@ -207,7 +207,7 @@ public final class Aggregation implements SinkFactory {
             firstRows.getBatches().forEach(smallInput::addBatch);
             GroupAggregator table = preAggregator.takeTable();
             if (table != null
-                    && table.getGroupCount() > MAX_UNPARTITIONED_COUNT
+                    && table.getGroupCount() > context.scaleAggregationCount(MAX_UNPARTITIONED_COUNT)
                     && sinkCount.get() > 1
                     && !(table.hasBitmap() && isWithinBitmapLimit(bitmapBytes.addAndGet(table.getRetainedBytes())))) {
                 addStates(table);
@@ -257,7 +257,7 @@ public final class Aggregation implements SinkFactory {
 
         private boolean canKeepRows(Batch batch) {
             collectedValueCount += layout.countCollectedValues(batch, 0, batch.rowCount());
-            return firstRows.getRowCount() < MAX_UNPARTITIONED_COUNT
+            return firstRows.getRowCount() < context.scaleAggregationCount(MAX_UNPARTITIONED_COUNT)
                     && Long.BYTES * collectedValueCount <= MAX_UNPARTITIONED_BYTES
                     && firstRows.getRetainedBytes() + Batches.getFlatBytes(batch)
                             <= Math.min(MAX_UNPARTITIONED_BYTES, context.getBufferBytes());

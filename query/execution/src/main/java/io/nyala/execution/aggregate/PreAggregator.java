@@ -34,8 +34,8 @@ final class PreAggregator implements AutoCloseable {
     /** The tables of all threads take at most this share of the query's memory limit. */
     private static final double MAX_MEMORY_SHARE = 0.25;
 
-    private static final long RETRY_INTERVAL_ROW_COUNT = 4 << 20;
-    private static final long FREQUENT_KEYS_ROW_COUNT = 16 << 20;
+    private static final int RETRY_INTERVAL_ROW_COUNT = 4 << 20;
+    private static final int FREQUENT_KEYS_ROW_COUNT = 16 << 20;
     /** One thread merges up to this many groups faster in one table than in partitions. */
     private static final int MAX_UNPARTITIONED_GROUP_COUNT = 48 * 1024;
 
@@ -115,7 +115,9 @@ final class PreAggregator implements AutoCloseable {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
-        if (mayUseBitmap && groupCount >= BITMAP_SAMPLE_GROUP_COUNT && !aggregator.isFrozen()) {
+        if (mayUseBitmap
+                && groupCount >= context.scaleAggregationCount(BITMAP_SAMPLE_GROUP_COUNT)
+                && !aggregator.isFrozen()) {
             mayUseBitmap = false;
             if (getInstanceLimitBytes() >= MIN_BITMAP_LIMIT_BYTES
                     && aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
@@ -132,7 +134,8 @@ final class PreAggregator implements AutoCloseable {
             return takeTable();
         }
         double groupsPerRow = (double) groupCount / aggregatedRowCount;
-        int maxGroupCount = mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT;
+        int maxGroupCount = context.scaleAggregationCount(
+                mode == Mode.SMALL_TABLES ? SMALL_TABLE_CAPACITY - Batch.TARGET_ROW_COUNT : MAX_GROUP_COUNT);
         boolean exceedsMemory =
                 aggregator.getRetainedBytes() >= Math.min(getMaxRetainedBytes(), getUsefulBytes(groupCount));
         if (aggregator.isFrozen()) {
@@ -195,7 +198,7 @@ final class PreAggregator implements AutoCloseable {
 
     /** Returns whether a sample is complete in which the frozen table passed on more than groupsPerRow, as a new one would. */
     private boolean hasFrequentMisses(double groupsPerRow) {
-        if (probedRowCount < MISS_SAMPLE_ROW_COUNT) {
+        if (probedRowCount < context.scaleAggregationCount(MISS_SAMPLE_ROW_COUNT)) {
             return false;
         }
         double missesPerRow = (double) missedRowCount / probedRowCount;
@@ -226,7 +229,8 @@ final class PreAggregator implements AutoCloseable {
         if (isFinalStep()) {
             // Earlier steps have combined what they could, and the tables of several threads are partitioned anyway.
             return groupCount < MAX_GROUPS_PER_ROW * aggregatedRowCount
-                    || (context.getThreadCount() == 1 && groupCount < MAX_UNPARTITIONED_GROUP_COUNT);
+                    || (context.getThreadCount() == 1
+                            && groupCount < context.scaleAggregationCount(MAX_UNPARTITIONED_GROUP_COUNT));
         }
         return rates.getRate() < NEGLIGIBLE_GROUPS_PER_ROW
                 || rates.estimateDomainSize() < MAX_DOMAIN_SIZE
@@ -241,7 +245,8 @@ final class PreAggregator implements AutoCloseable {
         cycleDetector =
                 mode == Mode.GROWING_TABLE && !layout.readsStates() ? new CycleDetector(layout.getKeyCount()) : null;
         mode = newMode;
-        rowCountUntilRetry = newMode == Mode.FREQUENT_KEYS ? FREQUENT_KEYS_ROW_COUNT : RETRY_INTERVAL_ROW_COUNT;
+        rowCountUntilRetry = context.scaleAggregationCount(
+                newMode == Mode.FREQUENT_KEYS ? FREQUENT_KEYS_ROW_COUNT : RETRY_INTERVAL_ROW_COUNT);
         if (newMode == Mode.BYPASS) {
             context.addToCounter("pre-aggregation bypasses", 1);
         }

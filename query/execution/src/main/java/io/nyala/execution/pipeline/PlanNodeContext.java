@@ -36,6 +36,11 @@ public record PlanNodeContext(
         return new PlanNodeContext(operatorName, group, memory, spillSpace, evaluationContext, statistics, newParent);
     }
 
+    /** Returns count, at which an aggregation changes its method, or a smaller one in a test. */
+    public int scaleAggregationCount(int count) {
+        return Math.max(1, count / spillSpace.getAggregationDivisor());
+    }
+
     /** Returns the size for a buffer of one instance that cannot be spilled, but can be flushed downstream. */
     public long getBufferBytes() {
         long shareBytes = (long) (BUFFER_SHARE * (double) memory.getLimitBytes() / getThreadCount());

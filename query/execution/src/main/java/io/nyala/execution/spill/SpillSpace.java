@@ -70,6 +70,10 @@ public final class SpillSpace implements AutoCloseable {
         this.errorHandler = errorHandler;
     }
 
+    public int getAggregationDivisor() {
+        return manager.config.aggregationDivisor();
+    }
+
     public long getThresholdBytes() {
         return manager.config.thresholdBytes();
     }

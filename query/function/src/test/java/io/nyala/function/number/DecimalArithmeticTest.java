@@ -22,6 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DecimalArithmeticTest {
     private static final int SAMPLE_COUNT = Integer.getInteger("nyala.sampleCount", 3000);
 
+    private static final MathContext REFERENCE_PRECISION = new MathContext(150);
+
     private final Random random = new Random(1);
 
     @Test
@@ -117,6 +119,64 @@ class DecimalArithmeticTest {
             BigDecimal value = generateValue();
             assertThat(ApproximateMath.convertToDouble(unboxValue(value), 0)).isEqualTo(value.doubleValue());
         }
+    }
+
+    /** DecimalMath is the reference of the next tests, so it is compared with series that share no code with it. */
+    @Test
+    void boxedFunctionsAreCorrectlyRounded() {
+        BigDecimal logarithmOfTen = computeReferenceLogarithm(BigDecimal.TEN);
+        for (int count = 0; count < SAMPLE_COUNT; count++) {
+            BigDecimal value = BigDecimal.valueOf(generateLong(), random.nextInt(21))
+                    .abs()
+                    .add(BigDecimal.valueOf(1, random.nextInt(21)));
+            BigDecimal exponent = BigDecimal.valueOf(random.nextLong(-40_000, 40_000) * 10 + 3, 4 + random.nextInt(3));
+            BigDecimal smallExponent = exponent.movePointLeft(1);
+            BigDecimal logarithm = computeReferenceLogarithm(value);
+
+            assertRounded(DecimalMath.computeSquareRoot(value), value.sqrt(REFERENCE_PRECISION), value);
+            assertRounded(DecimalMath.computeNaturalLogarithm(value), logarithm, value);
+            assertRounded(
+                    DecimalMath.computeLogarithm(BigDecimal.TEN, value),
+                    logarithm.divide(logarithmOfTen, REFERENCE_PRECISION),
+                    value);
+            assertRounded(DecimalMath.computeExponential(exponent), computeReferenceExponential(exponent), exponent);
+            assertRounded(
+                    DecimalMath.computePower(value, smallExponent),
+                    computeReferenceExponential(logarithm.multiply(smallExponent)),
+                    value);
+        }
+    }
+
+    private static void assertRounded(BigDecimal actual, BigDecimal exact, BigDecimal operand) {
+        assertThat(actual).as("operand %s", operand).isEqualTo(exact.setScale(actual.scale(), RoundingMode.HALF_UP));
+    }
+
+    /** Sums the Taylor series of value / 1024, and raises the sum to that power. */
+    private static BigDecimal computeReferenceExponential(BigDecimal value) {
+        BigDecimal reduced = value.divide(BigDecimal.valueOf(1024), REFERENCE_PRECISION);
+        BigDecimal sum = BigDecimal.ONE;
+        for (int index = 80; index > 0; index--) {
+            sum = sum.multiply(reduced)
+                    .divide(BigDecimal.valueOf(index), REFERENCE_PRECISION)
+                    .add(BigDecimal.ONE);
+        }
+        return sum.pow(1024, REFERENCE_PRECISION);
+    }
+
+    /** Sums the series of 2 atanh((x - 1) / (x + 1)) for the 256th root x of value. */
+    private static BigDecimal computeReferenceLogarithm(BigDecimal value) {
+        BigDecimal root = value;
+        for (int count = 0; count < 8; count++) {
+            root = root.sqrt(REFERENCE_PRECISION);
+        }
+        BigDecimal ratio = root.subtract(BigDecimal.ONE).divide(root.add(BigDecimal.ONE), REFERENCE_PRECISION);
+        BigDecimal square = ratio.multiply(ratio, REFERENCE_PRECISION);
+        BigDecimal sum = BigDecimal.ZERO;
+        for (int index = 151; index > 0; index -= 2) {
+            sum = sum.multiply(square)
+                    .add(BigDecimal.ONE.divide(BigDecimal.valueOf(index), REFERENCE_PRECISION), REFERENCE_PRECISION);
+        }
+        return sum.multiply(ratio).multiply(BigDecimal.valueOf(512), REFERENCE_PRECISION);
     }
 
     @Test

@@ -305,6 +305,13 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER),
             "For tests: operators spill above this size even if memory is free. Default: none.");
+    public static final DaemonSetting<Integer> AGGREGATION_DIVISOR = define(
+            "aggregation-divisor",
+            "COUNT",
+            ValueParsers.createIntegerParser(1, 1 << 20),
+            "1",
+            EnumSet.of(WORKER),
+            "For tests: divides the sizes at which an aggregation freezes, bypasses or partitions its tables.");
     public static final DaemonSetting<Long> FILE_CACHE_SIZE = define(
             "file-cache-size",
             "SIZE",

@@ -21,8 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * and a restricted role get the same rows at each step, or a statement is refused with the name of the cause.
  */
 class StoredDefinitionTest extends ClientTestBase {
-    /** %1$s holds the dependents, and %1$s_lib what they use. */
-    private static final String DEFINITIONS = """
+    private static final String DROP_VIEWS = "DROP VIEW v; DROP MATERIALIZED VIEW m; ";
+
+    @BeforeEach
+    void createDefinitions() throws SQLException {
+        // The test's schema holds the dependents, and the one with the suffix _lib what they use.
+        execute("""
             CREATE ROLE %1$s_reader;
             CREATE SCHEMA %1$s_lib;
             CREATE TABLE %1$s_lib.members (member text, area text, rate numeric(6,2));
@@ -43,13 +47,7 @@ class StoredDefinitionTest extends ClientTestBase {
             CREATE INDEX by_id ON shipments (id);
             ALTER TABLE shipments ENABLE ROW LEVEL SECURITY;
             GRANT USAGE ON SCHEMA %1$s, %1$s_lib TO %1$s_reader;
-            GRANT SELECT ON shipments, v, m, %1$s_lib.members, %1$s_lib.blocked TO %1$s_reader""";
-
-    private static final String DROP_VIEWS = "DROP VIEW v; DROP MATERIALIZED VIEW m; ";
-
-    @BeforeEach
-    void createDefinitions() throws SQLException {
-        execute(DEFINITIONS.formatted(schemaName));
+            GRANT SELECT ON shipments, v, m, %1$s_lib.members, %1$s_lib.blocked TO %1$s_reader""".formatted(schemaName));
     }
 
     @AfterEach

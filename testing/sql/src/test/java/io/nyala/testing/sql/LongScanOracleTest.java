@@ -77,6 +77,11 @@ class LongScanOracleTest {
             assertThat(LocalCluster.executeSql(nyala, "EXPLAIN ANALYZE SELECT count(DISTINCT id + 1) FROM facts")
                             .toString())
                     .contains("bitmaps=");
+            // The inputs choose different columns for their bitmaps, in which each other's keys would take one page
+            // each.
+            compareAnswers(nyala, duckDb, """
+                    SELECT count(*) FROM (SELECT id, 0::bigint FROM facts UNION SELECT 0, id FROM facts
+                        UNION SELECT 1, id FROM facts UNION SELECT id, 1 FROM facts) AS united_rows""");
             for (Connection connection : List.of(nyala, duckDb)) {
                 LocalCluster.executeSql(connection, "DELETE FROM facts WHERE noise % 50 = 0");
             }

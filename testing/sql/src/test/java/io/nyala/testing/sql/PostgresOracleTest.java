@@ -55,6 +55,7 @@ class PostgresOracleTest {
     private static final long SPILL_SEED_OFFSET = 1_000_000;
 
     private static final long MODIFICATION_SEED_OFFSET = 2_000_000;
+    private static final long AGGREGATION_SEED_OFFSET = 3_000_000;
 
     /** These also run with spilling. */
     private static final List<String> SCRIPT_NAMES =
@@ -102,6 +103,21 @@ class PostgresOracleTest {
             assertThat(spillingCluster.executeSql(
                             0, "SELECT count(*) > 0 FROM system.queries WHERE spilled_byte_count > 0"))
                     .containsExactly(List.of("t"));
+        }
+    }
+
+    /** A table is full at 31 groups, so the random tables take every path of PreAggregator that needs no long tail. */
+    @Test
+    void matchesWithTinyAggregationTables(@TempDir Path directory) throws Exception {
+        try (LocalCluster tinyCluster =
+                startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "aggregation-divisor", "8192"))) {
+            compareRandomQueries(tinyCluster, FIRST_SEED + AGGREGATION_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
+            // One input freezes its table, and the other has keys that the table lacks.
+            String union = "SELECT md5((i % 100)::text) FROM generate_series(1, 1000) i"
+                    + " UNION SELECT md5((-i)::text) FROM generate_series(1, 20) i";
+            assertThat(tinyCluster.executeSql(0, union)).hasSize(120);
+            assertThat(tinyCluster.executeSql(0, "EXPLAIN ANALYZE " + union).toString())
+                    .contains("frozen tables");
         }
     }
 
