@@ -25,3 +25,10 @@ in 27 and 44 s, and read a stale row. A second pause of 2.3 s used up the 2 s, w
 **Original script.** `paused_witnesses_stop_reads.py` exits with 0 for five workers. Its default of two workers is the remaining limit, and was not run again.
 
 **Cost.** Up to ten more polls per query, for the second after a pause.
+
+## Third attempt: stop waiting once the silent nodes have failed
+
+A model tester proposed to end the wait when the round's read of the catalog and its polls of the silent workers have failed, since only a witness that runs behind a partition would then read stale rows, which the fault budget excepts.
+It was built as one more condition in `FenceRound`, and run in the simulation. Run A then read, but three of the four cases of `PauseSimulationTest` read a version without an acknowledged row.
+
+One of them is new, and has no partition when the worker resumes: it is replaced during its pause, a write follows, and the catalog and the other worker then crash. Their connections fail exactly as in run A, so telling a refused connection from a silent one does not help either. The change was undone.

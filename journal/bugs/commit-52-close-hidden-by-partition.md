@@ -61,7 +61,7 @@ The same for a commit that is overtaken: once, or twice for a `TRUNCATE` or `DRO
 ## The acknowledgement of a probe
 
 A write that waited for a lock while its client was cut off still committed after that client's later write: the catalog refused it, but its probe met silence, and passed.
-The probe of an overtaken commit now waits until the client's machine has acknowledged it. `TcpSendQueue` reads that from `/proc/net/tcp`, which needs no access to the socket's descriptor.
+The probe of an overtaken commit now waits until the client's machine has acknowledged it. `TcpSocketTable` reads that from `/proc/net/tcp`, which needs no access to the socket's descriptor.
 That read takes milliseconds, so the probes before a commit do not make it. They can still find a close, but no longer count as proof that the client is connected. They also run for every request that is 1 s old, which covers pauses of the worker below 3 s.
 
 This closes the case of a direct connection, up to the windows above. A relay acknowledges every probe, so the two runs above stay indistinguishable, and the known issue stays for relays.

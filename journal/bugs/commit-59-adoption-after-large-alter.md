@@ -15,7 +15,7 @@
 
 **Fix.** Below feature level 3, a table's first definition in a commit is always kept whole. That blob existed before the commit, so the limit need not apply to it. No read uses the later ones, so `UndoLog` omits one that a root names and the node lacks.
 
-**What stays** is [commit-60](commit-60-adoption-of-intermediate-definition.md).
+**What stayed** was [commit-60](commit-60-adoption-of-intermediate-definition.md).
 
 **Test.** `ReleasedDataTest.aLogWithARecoveryFromAWorkerReplaysAsBefore` opens such a cluster of 6b86ebf8, and fails without the fix. The script passes.
 

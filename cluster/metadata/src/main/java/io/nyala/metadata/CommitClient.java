@@ -10,7 +10,7 @@ import java.util.function.Supplier;
  *
  * @param order the session and the keys of the commit
  * @param connectedNanos a time of the control loop's clock at which the client had not closed its connection
- * @param startNanos the time of that clock at which the session began to send the commit
+ * @param startNanos the time of that clock at which the session began to send the commit, plus its lease
  * @param prober completes normally if the connection was still open at its call. It must not block
  * @param cancellationCheck may throw to end a long verification before the commit is sent
  */

@@ -1,15 +1,5 @@
 package io.nyala.pgwire;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.Socket;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,35 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param unansweredProbeCount how many of those probes the peer has not answered
  */
 record TcpSendQueue(long byteCount, long windowProbeTicks, int unansweredProbeCount) {
-    private static final TcpSendQueue EMPTY = new TcpSendQueue(0, -1, 0);
-    private static final List<Path> TABLES = List.of(Path.of("/proc/self/net/tcp6"), Path.of("/proc/self/net/tcp"));
+    static final TcpSendQueue EMPTY = new TcpSendQueue(0, -1, 0);
     private static final int BYTE_COUNT_INDEX = 6;
     private static final int TIMER_KIND_INDEX = 8;
     private static final int TIMER_TICKS_INDEX = 9;
     private static final int UNANSWERED_COUNT_INDEX = 12;
     private static final String WINDOW_PROBE_TIMER = "04";
-
-    /** The result is empty after a reset, which removes the socket from the tables. Searching them takes milliseconds. */
-    static TcpSendQueue readQueue(Socket socket) {
-        byte[] address = socket.getInetAddress().getAddress();
-        // Both tables end an address with its last four bytes, as one native integer.
-        int addressEnd = ByteBuffer.wrap(address).order(ByteOrder.nativeOrder()).getInt(address.length - Integer.BYTES);
-        String remoteEnd = "%08X:%04X ".formatted(addressEnd, socket.getPort());
-        String localEnd = ":%04X ".formatted(socket.getLocalPort());
-        for (Path table : TABLES.stream().filter(Files::exists).toList()) {
-            try (Stream<String> lines = Files.lines(table)) {
-                Optional<String> entry = lines.filter(
-                                line -> line.contains(localEnd) && line.indexOf(localEnd) < line.lastIndexOf(remoteEnd))
-                        .findFirst();
-                if (entry.isPresent()) {
-                    return parseEntry(entry.get());
-                }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-        return EMPTY;
-    }
 
     static TcpSendQueue parseEntry(String line) {
         String[] fields = line.strip().split("[ :]+", -1);

@@ -8,6 +8,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.blob.BlobId;
+import io.nyala.metadata.codec.ChangeReader;
 import io.nyala.metadata.codec.ChangeWriter;
 import io.nyala.metadata.codec.Delta;
 import io.nyala.metadata.file.NewFile;
@@ -16,6 +17,7 @@ import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.OmittedDefinitions;
 import io.nyala.metadata.state.StateCodec;
 import io.nyala.topic.TopicLog;
 import io.nyala.topic.TopicSnapshot;
@@ -39,6 +41,7 @@ public final class CatalogStore implements TopicSource {
 
     private final TopicLog log = new TopicLog(0, RETAINED_LOG_BYTES);
     private final Map<BlobId, Blob> adoptedBlobs = new HashMap<>();
+    private final OmittedDefinitions omittedDefinitions = new OmittedDefinitions();
     private volatile CatalogImage image = CatalogImage.EMPTY;
     private volatile Consumer<List<Blob>> versionListener = _ -> {};
 
@@ -109,9 +112,9 @@ public final class CatalogStore implements TopicSource {
         return Blob.hasBlobInCorruptFile(image::forEachBlob);
     }
 
-    /** Returns null while an image would lack the blobs of an adoption, or rehashedStore. Call on the applying thread. */
+    /** Returns null while an image would lack the blobs of an adoption, rehashedStore or omittedDefinitions. Call on the applying thread. */
     public @Nullable CatalogImage findImage() {
-        return adoptedBlobs.isEmpty() && rehashedStore == null ? image : null;
+        return adoptedBlobs.isEmpty() && rehashedStore == null && omittedDefinitions.isEmpty() ? image : null;
     }
 
     public void resetTo(CatalogImage newImage) {
@@ -156,15 +159,14 @@ public final class CatalogStore implements TopicSource {
             return CommitResponse.getDefaultInstance();
         }
         int featureLevel = entry.getFormatVersion() == 1 ? FeatureLevel.INITIAL : image.state.getFeatureLevel();
+        CommitRequest request = CommitRequest.parseFrom(entry.getCommit());
         CommitProcessor.Outcome outcome = new CommitProcessor(
-                        image.state,
-                        image.sketches,
-                        featureLevel,
-                        usesInitialHashes,
-                        CommitRequest.parseFrom(entry.getCommit()))
+                        image.state, image.sketches, featureLevel, usesInitialHashes, request)
                 .processCommit();
         MetadataEditor.Result version = outcome.version();
         if (version != null) {
+            omittedDefinitions.recordCommit(
+                    image.state, version.state(), featureLevel, () -> ChangeReader.decodeChanges(request.getChanges()));
             adoptedBlobs.clear();
             synchronized (this) {
                 image = new CatalogImage(version.state(), outcome.sketches());
@@ -214,7 +216,7 @@ public final class CatalogStore implements TopicSource {
         if (!root.isEmpty()) {
             adoptedBlobs.putAll(image.state.indexBlobs());
             adoptedBlobs.putAll(StateCodec.deriveUndoBlobs(root, adoptedBlobs, image.state));
-            MetadataState state = StateCodec.decodeRoot(root, adoptedBlobs);
+            MetadataState state = StateCodec.decodeRoot(root, adoptedBlobs, omittedDefinitions);
             SketchStore sketches = image.sketches.retainTables(state);
             replaceImage(new CatalogImage(state, step.getSeedsSketches() ? sketches.seedSketches(state) : sketches));
         }

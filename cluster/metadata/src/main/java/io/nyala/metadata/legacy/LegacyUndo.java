@@ -24,10 +24,14 @@ public final class LegacyUndo {
 
     /** Precedes each change of a column without Feature.COMPACT_UNDO_DEFINITIONS. An adoption of such a release omits the blob. */
     public static UndoLog addWholeDefinition(UndoLog log, long version, TableState table) {
-        return !log.hasEntry(version, UndoLog.Kind.COLUMNS_CHANGED, table.getId())
-                        || log.measureBlobs(version, UndoLog.Kind.COLUMNS_CHANGED) < MAX_WHOLE_UNDO_BYTES
+        return !log.hasEntry(version, UndoLog.Kind.COLUMNS_CHANGED, table.getId()) || !isFull(log, version)
                 ? log.addDefinition(version, table.getId(), table.definitionBlob)
                 : log;
+    }
+
+    /** Whether addWholeDefinition omits further definitions of version. */
+    public static boolean isFull(UndoLog log, long version) {
+        return log.measureBlobs(version, UndoLog.Kind.COLUMNS_CHANGED) >= MAX_WHOLE_UNDO_BYTES;
     }
 
     /** Returns the definitions in log as Feature.COMPACT_UNDO_DEFINITIONS stores them. */

@@ -21,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -96,9 +97,20 @@ public final class StateCodec {
     }
 
     public static MetadataState decodeRoot(ByteString root, Map<BlobId, Blob> blobs) {
+        return decodeRoot(root, blobs, new OmittedDefinitions());
+    }
+
+    /** @param omittedDefinitions supplies the definitions of tables that blobs lacks */
+    public static MetadataState decodeRoot(
+            ByteString root, Map<BlobId, Blob> blobs, OmittedDefinitions omittedDefinitions) {
         BinaryReader in = new BinaryReader(root);
         Iterator<BlobId> blobIds = readBlobIds(in).iterator();
-        Supplier<Blob> nextBlob = () -> Blob.requireBlob(blobs, blobIds.next());
+        Supplier<Blob> nextBlob = () -> {
+            BlobId blobId = blobIds.next();
+            return Optional.ofNullable(blobs.get(blobId))
+                    .or(() -> omittedDefinitions.findDefinition(blobId))
+                    .orElseGet(() -> Blob.requireBlob(blobs, blobId));
+        };
         MutableState state = new MutableState();
         state.version = in.readLong();
         state.undoLog = UndoLog.startAt(state.version);

@@ -84,10 +84,10 @@ final class CommitAttempt {
     private long connectedNanos;
     private long probeLeaseNanos;
 
-    /** The start of the commit, or of its last successful probe. */
+    /** The time from which the commit counts as delayed, once SEND_NANOS have passed. */
     private long verifiedNanos;
 
-    /** Whether the commit has waited in the queue of bulk commits since verifiedNanos. */
+    /** Whether the commit has waited in the queue of bulk commits since its start or its last probe. */
     private boolean hasQueued;
 
     /** True from the start of a probe until it has succeeded. */
@@ -323,7 +323,10 @@ final class CommitAttempt {
                 .whenCompleteAsync(
                         (_, error) -> {
                             if (error == null) {
-                                verifiedNanos = probeStartNanos;
+                                // Under overload every copy is as late as the last, and would be refused for a barrier
+                                // again.
+                                long nowNanos = controlLoop.getNanos();
+                                verifiedNanos = nowNanos + 2 * (nowNanos - startNanos - queuedNanos);
                                 hasQueued = false;
                                 connectedNanos = probeStartNanos + probeLeaseNanos;
                                 probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);

@@ -116,13 +116,23 @@ public record BufferedUpsert(Statement.ModifyRows statement, Set<Integer> assign
                 .toList();
     }
 
-    /** @param bufferedTable the table when batches were buffered. It may have gained columns since */
+    private static boolean hasValue(List<Batch> batches, int columnIndex) {
+        return batches.stream()
+                .anyMatch(batch -> IntStream.range(0, batch.rowCount())
+                        .anyMatch(row -> !batch.getColumn(columnIndex).isNull(row)));
+    }
+
+    /** @param bufferedTable the table when batches were buffered. Its other columns may have changed since */
     private ChangedRows planChanges(SnapshotScope scope, TableMetadata bufferedTable, List<Batch> batches) {
         PrimaryKey key = PrimaryKey.of(bufferedTable);
+        List<io.nyala.metadata.column.Column> usedColumns = Plans.filterList(
+                bufferedTable.getColumns(),
+                column -> assignedColumnIds.contains(column.id())
+                        || hasValue(batches, bufferedTable.getColumns().indexOf(column)));
         TableMetadata table = scope.getSnapshot()
                 .findTable(bufferedTable.getId())
                 .filter(current -> PrimaryKey.of(current).equals(key)
-                        && current.getColumns().containsAll(bufferedTable.getColumns()))
+                        && current.getColumns().containsAll(usedColumns))
                 .orElseThrow(() -> Conflicts.createDefinitionConflict(
                         "the definition of table \"" + bufferedTable.getName() + "\""));
         ColumnAllocator allocator = scope.columnAllocator();
@@ -140,8 +150,10 @@ public record BufferedUpsert(Statement.ModifyRows statement, Set<Integer> assign
         for (int index = 0; index < table.getColumns().size(); index++) {
             int columnId = table.getColumns().get(index).id();
             Column oldValue = target.outputs().get(index);
-            Expression proposedValue = index < bufferedTable.getColumns().size()
-                    ? source.getOutputColumns().get(index)
+            int bufferedIndex =
+                    bufferedTable.getColumns().indexOf(table.getColumns().get(index));
+            Expression proposedValue = bufferedIndex >= 0
+                    ? source.getOutputColumns().get(bufferedIndex)
                     : new Literal(null, oldValue.type());
             boolean isKey = key.columnIds().contains(columnId);
             if (isKey) {

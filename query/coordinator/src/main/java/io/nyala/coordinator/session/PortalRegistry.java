@@ -110,6 +110,11 @@ public final class PortalRegistry {
         });
     }
 
+    /** Whether the current request is a query message of several statements. */
+    public boolean hasSeveralScriptStatements() {
+        return scriptPortals.size() > 1;
+    }
+
     /** Replaces the portals of the last query message, and frees the result of one that was interrupted. */
     void setScriptPortals(List<StatementPortal> portals) {
         scriptPortals.forEach(StatementPortal::close);

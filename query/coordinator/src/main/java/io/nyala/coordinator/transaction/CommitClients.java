@@ -103,7 +103,7 @@ public final class CommitClients {
                         .addAllExclusiveKeys(exclusiveKeys)
                         .build(),
                 channel.getConnectedNanos() + (hasLease ? ROW_WRITE_LEASE_NANOS : 0),
-                System.nanoTime(),
+                System.nanoTime() + (hasLease ? ROW_WRITE_LEASE_NANOS : 0),
                 () -> CompletableFuture.runAsync(channel::verifyConnection, Thread::startVirtualThread),
                 cancellationCheck);
     }

@@ -101,6 +101,11 @@ public final class Transaction {
     /** Turns this transaction into a block, whose modes no longer follow the session's defaults. */
     public void beginBlock() {
         isBlock = true;
+        fixModes();
+    }
+
+    /** Call before a change of the session's default modes, which apply only to later transactions. */
+    public void fixModes() {
         for (Setting mode : List.of(Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY)) {
             settings.setValue(mode, settings.getValue(mode), true);
         }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -16,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bugs of overwrites, locks, buffered rows and savepoints. */
@@ -103,7 +103,6 @@ class KnownTransactionBugsTest extends ClientTestBase {
 
     @ParameterizedTest
     @ValueSource(strings = {"ALTER note TYPE varchar(9)", "RENAME note TO remark", "DROP COLUMN note"})
-    @KnownBug(id = "commit-805", failure = "the COMMIT of an upsert that does not name the altered column")
     void bufferedUpsertCommitsAfterAChangeOfAnotherColumn(String action) throws SQLException {
         execute(
                 "CREATE TABLE parcels (id int PRIMARY KEY, kg int, note varchar(5))",
@@ -117,6 +116,30 @@ class KnownTransactionBugsTest extends ClientTestBase {
                 .as("the COMMIT of an upsert that does not name the altered column")
                 .doesNotThrowAnyException();
         assertThat(query("SELECT id, kg FROM parcels")).containsExactly("1|5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP note | 1,5 2,6
+            DROP note, ADD note text | 1,5,null 2,6,null
+            DROP day | 40001
+            RENAME kg TO pounds | 40001
+            """)
+    void bufferedUpsertFindsItsColumnsOrFails(String action, String expectedOutcome) throws SQLException {
+        execute(
+                "CREATE TABLE parcels (note text, id int PRIMARY KEY, day int, kg int); INSERT INTO parcels VALUES ('a', 1, 1, 1)",
+                "BEGIN",
+                "INSERT INTO parcels (id, day, kg) VALUES (1, 1, 5), (2, 1, 6) ON CONFLICT (id) DO UPDATE SET kg = excluded.kg");
+
+        cluster.executeSql(1, "ALTER TABLE " + schemaName + ".parcels " + action);
+
+        if (expectedOutcome.equals("40001")) {
+            assertFails("COMMIT", expectedOutcome);
+        } else {
+            execute("COMMIT", "ALTER TABLE parcels DROP day");
+            assertThat(query("TABLE parcels"))
+                    .containsExactlyInAnyOrder(expectedOutcome.replace(',', '|').split(" ", -1));
+        }
     }
 
     private static Future<List<String>> startQuery(Connection target, String sql) {

@@ -116,6 +116,20 @@ class LiveTableOptionTest extends ClientTestBase {
         assertThat(query("SELECT n FROM t")).containsExactly("2");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "text, 2026",
+        "varchar(10), current_date",
+        "real, 0.1",
+        "date, current_date - interval '1 day'",
+        "bigint, 7.0"
+    })
+    void overwriteAcceptsAPartitionValueOfAnotherType(String type, String value) throws SQLException {
+        execute("CREATE TABLE t (n int, period %s) PARTITIONED BY (period)".formatted(type));
+        execute("INSERT OVERWRITE t PARTITION (period = %s) SELECT 1".formatted(value));
+        assertThat(query("SELECT n FROM t")).containsExactly("1");
+    }
+
     private CommandRun runLoad(String option, Path file) {
         return CommandRun.executeCommand(
                 "load",

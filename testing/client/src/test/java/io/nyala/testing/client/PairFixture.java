@@ -17,6 +17,7 @@ final class PairFixture implements AutoCloseable {
     private static final AtomicInteger LAST_NUMBER = new AtomicInteger();
 
     private final String prefix = "p" + LAST_NUMBER.incrementAndGet() + "x";
+    private volatile String lastErrorMessage = "";
     private final Connection connection;
 
     PairFixture(Connection connection) throws SQLException {
@@ -39,8 +40,14 @@ final class PairFixture implements AutoCloseable {
             if (String.valueOf(e.getSQLState()).matches("null|08.*|XX.*|40003|57P03|42601")) {
                 throw e;
             }
+            lastErrorMessage = String.valueOf(e.getMessage());
             return e.getSQLState();
         }
+    }
+
+    /** Returns the message of the last error of trySql. */
+    String getLastErrorMessage() {
+        return lastErrorMessage;
     }
 
     /** Returns the schemas, the roles, and the definition, owner, grants, comment and rows of each relation. */

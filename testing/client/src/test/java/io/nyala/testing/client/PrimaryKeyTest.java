@@ -198,6 +198,12 @@ class PrimaryKeyTest extends ClientTestBase {
             query(other, "BEGIN; INSERT INTO t SELECT 9, 1, 0");
             execute("ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (day, id)");
             assertFails(other, "COMMIT", "40001");
+
+            // Buffered rows are written at the commit, and checked against the key that the table has then.
+            execute("ALTER TABLE t DROP CONSTRAINT k");
+            query(other, "BEGIN; INSERT INTO t VALUES (9, 1, 0)");
+            execute("ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (day, id)");
+            assertFails(other, "COMMIT", "23505");
         }
         execute("CREATE TABLE copied (LIKE t INCLUDING ALL)");
         assertThat(

@@ -243,7 +243,9 @@ class TransactionPairTest {
                             } else if (hasOnlyNewRows
                                     && sqlState.equals("42710")
                                     && !kind.name().startsWith("REBUILD")
-                                    && kind != TransactionKind.CREATE_ROLE) {
+                                    && !(kind == TransactionKind.CREATE_ROLE
+                                            && fixture.getLastErrorMessage()
+                                                    .matches("ERROR: role .* already exists"))) {
                                 violations.add(kind + " counts as another transaction");
                             }
                         }

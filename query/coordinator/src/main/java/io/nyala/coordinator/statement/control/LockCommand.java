@@ -1,7 +1,5 @@
 package io.nyala.coordinator.statement.control;
 
-import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
@@ -13,10 +11,7 @@ import io.nyala.parser.ast.Statement;
 public record LockCommand(Statement.LockTables lock) implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
-        if (!context.getTransaction().isBlock()) {
-            throw new NyalaException(
-                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "LOCK TABLE can only be used in transaction blocks");
-        }
+        TransactionStatements.checkBlockOrScript(context, "LOCK TABLE");
         CatalogView catalog = context.getScope().catalog();
         lock.tables().stream()
                 .map(catalog::getRelation)

@@ -39,6 +39,7 @@ public final class SettingStatements {
 
     public static CommandResult resetVariable(Statement.ResetVariable reset, StatementContext context) {
         if (reset.name() == null) {
+            context.getTransaction().fixModes();
             context.getSession().getSettings().resetAllExceptRole();
         } else if (SessionSettings.isCustomName(reset.name())) {
             context.getSession().getSettings().setCustomValue(reset.name(), null, false);
@@ -54,6 +55,9 @@ public final class SettingStatements {
         if (setting == Setting.ROLE && text != null && !text.equals(setting.getDefaultValue())) {
             CatalogView catalog = context.getScope().catalog();
             catalog.checkMembership(catalog.getSessionRole(), catalog.getRole(text));
+        }
+        if (setting == Setting.DEFAULT_TRANSACTION_ISOLATION || setting == Setting.DEFAULT_TRANSACTION_READ_ONLY) {
+            context.getTransaction().fixModes();
         }
         String oldValue = settings.getValue(setting);
         settings.setValue(setting, text, isLocal);

@@ -82,8 +82,15 @@ public final class TransactionStatements {
         return CommandResult.ofTag("ROLLBACK");
     }
 
+    /** Like getBlock, and also accepts the implicit block of a query message of several statements. */
+    public static void checkBlockOrScript(StatementContext context, String construct) {
+        if (!context.getSession().getPortals().hasSeveralScriptStatements()) {
+            getBlock(context, construct);
+        }
+    }
+
     /** @param construct the subject of the error message outside a transaction block */
-    public static Transaction getBlock(StatementContext context, String construct) {
+    private static Transaction getBlock(StatementContext context, String construct) {
         if (!context.getTransaction().isBlock()) {
             throw new NyalaException(
                     SqlState.NO_ACTIVE_SQL_TRANSACTION, construct + " can only be used in transaction blocks");

@@ -26,7 +26,7 @@ public record DeclareCursorCommand(Statement.DeclareCursor declare) implements C
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "SCROLL and BINARY cursors are not supported");
         }
         if (!declare.isHoldable()) {
-            TransactionStatements.getBlock(context, "DECLARE CURSOR");
+            TransactionStatements.checkBlockOrScript(context, "DECLARE CURSOR");
         }
         ParsedStatement query = new ParsedStatement(new Statement.Select(declare.query()), context.getText(), 0);
         StatementPortal cursor = new StatementPortal(

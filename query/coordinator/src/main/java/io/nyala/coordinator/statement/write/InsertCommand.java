@@ -144,7 +144,10 @@ public final class InsertCommand implements Explainable {
                 Object value = scope.analyzer()
                         .evaluateConstant(expression, column.type())
                         .value();
-                if (value != null) {
+                // The conversion to text loses nothing, and a float stands for all values that round to it.
+                if (value != null
+                        && !column.type().kind().isCharacter()
+                        && !column.type().kind().isFloatingPoint()) {
                     PartitionDrops.checkExactValue(scope, column, expression, value);
                 }
                 valuesByColumnId.put(column.id(), value);

@@ -1,5 +1,6 @@
 package io.nyala.testing.simulation.metadata;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.ByteString;
@@ -7,6 +8,7 @@ import io.nyala.catalog.proto.AdoptionStep;
 import io.nyala.catalog.proto.CatalogEntry;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.FeatureLevel;
@@ -14,7 +16,6 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.StateCodec;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.util.List;
@@ -27,7 +28,6 @@ class LargeAdoptionReplayTest {
 
     /** Release 6b86ebf8 retains all 40 definitions of 1 MiB in its undo log, so its adoption entry has no blob. */
     @Test
-    @KnownBug(id = "commit-60", failure = "is missing")
     void adoptedStateMayReturnToADefinitionWithinALargeCommit() throws IOException {
         CatalogStore store = new CatalogStore();
         store.applyEntry(
@@ -54,5 +54,10 @@ class LargeAdoptionReplayTest {
                 .build();
 
         assertThatCode(() -> store.applyEntry(adoption)).doesNotThrowAnyException();
+        assertThat(store.getState().findTable(TABLE_ID).orElseThrow().findColumn("km_39"))
+                .isPresent();
+
+        store.applyEntry(CatalogStore.createEntry(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.MINIMUM))));
+        assertThat(store.findImage()).isNotNull();
     }
 }

@@ -108,6 +108,25 @@ class OvertakenCommitSimulationTest {
         assertThat(probeCount).isZero();
     }
 
+    /** Every message of a commit takes 2 s, as under overload. */
+    @Test
+    void continuousBarriersCauseOneProbeOfADelayedCommit() {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        cluster.network.setMessageDelays(
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofSeconds(2) : Duration.ZERO);
+        CompletableFuture<?> commit = new CompletableFuture<>();
+        for (int step = 0; step < 200; step++) {
+            cluster.getService("worker-1").waitForOverdueCommits(MetadataService.TIMEOUT);
+            if (step == 10) {
+                commit = submitCommit("worker-0", false, true, cluster.simulator.getNanos());
+            }
+            cluster.simulator.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(commit).isCompleted();
+        assertThat(probeCount).isOne();
+    }
+
     /** On the leader's clock the commit is within its deadline and its lease when it arrives. */
     @Test
     void commitDoesNotFollowItsUnknownOutcomeAndALaterWriteAfterTheLeadersClockHasStopped() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,24 @@ class PauseSimulationTest {
                 run.simulator.runFor(Duration.ofMillis(200));
             }
             assertThat(run.waitFor(run.workload.startRead("worker-0"))).isEqualTo(isExpectedToRead);
+        });
+    }
+
+    /** No link is cut when worker-0 resumes. It finds the other nodes down, exactly as if they had been down throughout. */
+    @Test
+    void workerThatWasReplacedDuringItsPauseMissesNoCommitOfNodesThatHaveFailedSince() {
+        RecoveryRun.assertNoViolation(3, 2, run -> {
+            List<String> pausedNames = List.of("worker-0");
+            run.pauseNodes(pausedNames);
+            run.isolateNodes(pausedNames);
+            assertThat(OverrideSimulationTest.overrideAndCommit(run, pausedNames, "worker-1"))
+                    .isTrue();
+            run.killNodes(run.cluster.catalog.names);
+            run.killNodes(List.of("worker-1"));
+            run.healNetwork();
+            run.resumeNodes(pausedNames);
+
+            assertThat(run.waitFor(run.workload.startRead("worker-0"))).isFalse();
         });
     }
 }

@@ -1,0 +1,13 @@
+# commit-934: under overload, commits failed in their probes
+
+**Found by** a model tester of the fixes of [commit-700](commit-700-write-misses-abandoned-commit.md) and [commit-52](commit-52-close-hidden-by-partition.md), which had caused it. No release has it.
+
+**Symptom.** With 600 writers on one worker, 1,650 commits succeeded in 20 s and 190 failed with 57P03. Release 0.5 made 8,925, and none failed.
+
+**Cause.** Every commit that took 0.1 s was refused for some other write's barrier, and so was its next copy. Each probe read the kernel's tables of sockets by itself, which delayed the commits further.
+
+**Fix.** A write of rows has its lease of 1 s for barriers too. After a probe, a commit may take twice its delay so far, so that a slow cluster refuses it once. Concurrent probes share one reading of the tables (`TcpSocketTable`).
+
+**Test.** `OvertakenCommitSimulationTest.continuousBarriersCauseOneProbeOfADelayedCommit`. The sharing has no test of its own.
+
+**Cost.** The windows in docs/clients.md are wider than in the first version of that fix.
