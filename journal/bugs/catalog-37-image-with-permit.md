@@ -35,3 +35,8 @@ was modified since the boot (`BootTime`). That also covers the likeliest case, a
 Both give the same explicit statement that the cluster has never served, and a command after the start could be in that script too.
 
 **Tests.** `CatalogNodeTest` and `FirstStartTokenTest.tokenFromBeforeTheBootStartsNoHistory`. A booted image is now the simulation's start without a permit, `FirstStartSimulationTest.catalogDisksFromBeforeTheFirstStartWaitForTheWorkers`.
+
+## Third proposal: a count of expected workers
+
+A model tester proposed a setting with the number of workers that a first start must hear. It was not built. Without a value it changes nothing, and no default is right, since a new cluster may have one worker.
+It would protect only an operator who has set it and has still left `--bootstrap` in a unit, against the instruction on the same page. Runs A and B above stay equal for everyone else.
