@@ -159,7 +159,10 @@ public final class CallBinder {
         }
         // A function that is defined in terms of others, as nullif and OVERLAPS are, may repeat an argument.
         Expression call = FunctionRegistry.resolveCall(name, arguments);
-        if (SIZE_FUNCTIONS.contains(name) && !scope.views().isEmpty() && call instanceof Call sizeCall) {
+        if (SIZE_FUNCTIONS.contains(name)
+                && !scope.views().isEmpty()
+                && scope.state().readsRows()
+                && call instanceof Call sizeCall) {
             // Like a system table, a size shows only what the owners of the enclosing views may see.
             List<Long> ownerIds = scope.views().stream()
                     .map(view -> (long) view.getView().getOwnerId())

@@ -88,6 +88,14 @@ class AccessPathTest extends ClientTestBase {
     }
 
     @Test
+    void viewWithASizeFunctionIsDumped() throws Exception {
+        execute("CREATE VIEW sizes AS SELECT relname, pg_total_relation_size(oid) FROM pg_class");
+        ProcessResult dump = runClient("", "pg_dump", "--schema", schemaName);
+        assertThat(dump.exitStatus()).as(dump.output()).isZero();
+        assertThat(dump.output()).contains("pg_total_relation_size(");
+    }
+
+    @Test
     void functionCannotEndSetRole() throws SQLException {
         execute("SET ROLE " + kimName);
         assertFails("SELECT set_config('session_authorization', NULL, false)", "55P02");

@@ -86,7 +86,7 @@ class AuditLogTest {
                                 "SELECT detail, object_names, text FROM system.audit_log WHERE text ~ 'ledger' ORDER BY event_time, query_id"))
                 .containsExactly(
                         "CREATE TABLE AS|{public.ledger}|CREATE TABLE ledger AS SELECT 1 AS id",
-                        "CREATE POLICY|{public.ledger.own}|CREATE POLICY own ON ledger USING (true)",
+                        "CREATE POLICY|{public.ledger.own,public.ledger}|CREATE POLICY own ON ledger USING (true)",
                         "ALTER TABLE|{public.ledger,public.ledger_old}|ALTER TABLE ledger RENAME TO ledger_old",
                         "TRUNCATE TABLE|{public.ledger_old}|TRUNCATE ledger_old",
                         "DROP TABLE|{public.ledger_old}|DROP TABLE ledger_old");

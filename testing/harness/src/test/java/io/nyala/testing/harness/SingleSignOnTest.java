@@ -263,6 +263,7 @@ class SingleSignOnTest {
     @Test
     void groupOfOneProviderGivesNoRoleOfTheOther() throws Exception {
         assertRefused("dn1", issuer.signToken(issuer.createClaims("dn1", "CN=Analysts, DC=freight")), "28P01");
+        waitForAuditDetail("\"dn1\" is in no group");
         cluster.executeSql(
                 0, "CREATE ROLE claimed; ALTER ROLE claimed SET external_groups = 'oidc:" + ANALYSTS_DN + "'");
         addUser("dn2");
