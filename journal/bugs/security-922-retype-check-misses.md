@@ -11,4 +11,6 @@ fail until the owner alters it. (b) is unchanged: a replacement may change any v
 
 **Limit.** (a) is missed if the other table was dropped at that time too, or if the preceding version has expired.
 
+The tester then found that a scale also changes the digits of `n / 3` and `avg(n)`. It now counts for every call but those of a short list, such as `*` and `sum`.
+
 **Test.** `StoredDefinitionTest`.

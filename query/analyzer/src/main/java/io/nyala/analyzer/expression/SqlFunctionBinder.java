@@ -76,18 +76,22 @@ public final class SqlFunctionBinder {
                             CoercionContext.IMPLICIT)));
         }
         Expression body = expandFunction(scope, function, values, LiteralBinder.createForFunction(function, scope));
-        return expansions.getDepth() == 0 ? markCall(scope, object.id(), values, body) : body;
+        return expansions.getDepth() == 0 ? markCall(scope, call.name(), object.id(), values, body) : body;
     }
 
     /** Adds a marker where grouping could confuse the call with body. */
-    private static Expression markCall(Scope scope, int functionId, List<Expression> arguments, Expression body) {
+    private static Expression markCall(
+            Scope scope, String name, int functionId, List<Expression> arguments, Expression body) {
         Placeholders placeholders = scope.state().getPlaceholders();
         Set<Expression.Column> usedColumns = placeholders.getReferencedColumns(List.of(body));
         List<Expression> unusedArguments = arguments.stream()
                 .filter(argument -> !usedColumns.containsAll(placeholders.getReferencedColumns(List.of(argument))))
                 .toList();
-        // A constant stays visible to the functions that need one, such as named_struct.
-        return unusedArguments.isEmpty() && (usedColumns.isEmpty() || !scope.hasGroupingSets())
+        // A constant that is no key stays visible to the functions that need one, such as named_struct.
+        boolean mayEqualKey = usedColumns.isEmpty()
+                ? scope.calls().getWrittenExpressions().isKeyFunction(name)
+                : scope.hasGroupingSets();
+        return unusedArguments.isEmpty() && !mayEqualKey
                 ? body
                 : CallMarkers.addMarker(functionId, unusedArguments, body);
     }

@@ -63,7 +63,7 @@ final class SelectAnalyzer {
     static QueryPlan analyzeClauses(Scope outerScope, FromItem from, SelectBlock select, Query query) {
         Scope scope = outerScope.createChild(from.namespace(), Clause.SELECT);
         if (!select.groupBy().stream().allMatch(GroupingList.class::isInstance)) {
-            scope.calls().getWrittenExpressions().startRecording();
+            scope.calls().getWrittenExpressions().startRecording(select.groupBy());
         }
         WindowBinder.declareWindows(scope, select.windows());
         SelectList selectList = new SelectList(scope, select.items());

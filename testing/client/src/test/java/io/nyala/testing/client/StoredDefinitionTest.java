@@ -75,6 +75,7 @@ class StoredDefinitionTest extends ClientTestBase {
                 "CREATE FUNCTION %1$s_lib.get_tax(kg int) RETURNS bigint RETURN 0",
                 "DROP MATERIALIZED VIEW m; ALTER TABLE %1$s_lib.members RENAME rate TO tax; UNDROP TABLE m",
                 "DROP VIEW v; ALTER TABLE shipments ALTER kg TYPE bigint",
+                "CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON n USING (x * 2 > 1); ALTER TABLE n ALTER x TYPE numeric(8,2)",
                 "DROP VIEW v; ALTER TABLE shipments ALTER id TYPE double precision, ALTER region TYPE varchar",
                 DROP_VIEWS
                         + "DROP TABLE %1$s_lib.members, shipments; UNDROP TABLE shipments; UNDROP TABLE %1$s_lib.members; UNDROP TABLE m",
@@ -110,6 +111,8 @@ class StoredDefinitionTest extends ClientTestBase {
             DROP VIEW v; DROP MATERIALIZED VIEW m | ALTER TABLE %1$s_lib.members DROP area | 2BP01 | policy "own_area"
             CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON n USING (to_json(n)::text <> 'a') | ALTER TABLE n ALTER x TYPE numeric(8,2) | 0A000 | policy "p"
             CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON shipments USING ((SELECT json_agg(x)::text FROM n) <> 'a') | ALTER TABLE n ALTER x TYPE numeric(8,2) | 0A000 | policy "p"
+            CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON n USING (x / 3 < 0.67) | ALTER TABLE n ALTER x TYPE numeric(34,30) | 0A000 | policy "p"
+            CREATE TABLE n (x numeric(5,1)); CREATE POLICY p ON shipments USING ((SELECT avg(x) FROM n) < 0.67) | ALTER TABLE n ALTER x TYPE numeric(34,30) | 0A000 | policy "p"
             CREATE TABLE n (x int); CREATE POLICY p ON n USING (x IN (1, 2.00000000000000000001)) | ALTER TABLE n ALTER x TYPE float8 | 0A000 | policy "p"
             CREATE TABLE n (x int); CREATE FUNCTION get_size() RETURNS bigint RETURN pg_relation_size('n'); DROP TABLE n; CREATE TABLE n (x int) | SELECT get_size() | 42P01 | literal 'n'
             CREATE TABLE n (x int); CREATE VIEW w AS SELECT pg_relation_size('n'); DROP TABLE n; CREATE TABLE n (x int) | TABLE w | 42P01 | literal 'n'

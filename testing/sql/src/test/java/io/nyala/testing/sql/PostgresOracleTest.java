@@ -112,12 +112,19 @@ class PostgresOracleTest {
         try (LocalCluster tinyCluster =
                 startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "aggregation-divisor", "8192"))) {
             compareRandomQueries(tinyCluster, FIRST_SEED + AGGREGATION_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
-            // One input freezes its table, and the other has keys that the table lacks.
-            String union = "SELECT md5((i % 100)::text) FROM generate_series(1, 1000) i"
-                    + " UNION SELECT md5((-i)::text) FROM generate_series(1, 20) i";
-            assertThat(tinyCluster.executeSql(0, union)).hasSize(120);
-            assertThat(tinyCluster.executeSql(0, "EXPLAIN ANALYZE " + union).toString())
-                    .contains("frozen tables");
+            // The matched rows freeze the table of the only instance. The unmatched ones follow, with other keys.
+            tinyCluster.executeSql(0, """
+                    CREATE TABLE pages AS SELECT md5(i::text) AS url FROM generate_series(0, 119) i;
+                    CREATE TABLE visits AS SELECT md5((i % 100)::text) AS url, i FROM generate_series(1, 1000) i""");
+            String query =
+                    "SELECT DISTINCT p.url FROM pages p LEFT JOIN visits v ON v.url = p.url WHERE v.i IS DISTINCT FROM 0";
+            try (Connection connection = tinyCluster.openConnection(0)) {
+                LocalCluster.executeSql(connection, "SET instances_per_node = 1");
+                assertThat(LocalCluster.executeSql(connection, query)).hasSize(120);
+                assertThat(LocalCluster.executeSql(connection, "EXPLAIN ANALYZE " + query)
+                                .toString())
+                        .contains("frozen tables");
+            }
         }
     }
 

@@ -30,6 +30,9 @@ import java.util.function.Consumer;
 public final class PolicyTypes {
     private static final Set<TypeKind> PRINTED_KINDS = Set.of(TypeKind.JSON, TypeKind.JSONB);
 
+    private static final Set<String> SCALE_INDEPENDENT_FUNCTIONS =
+            Set.of("+", "-", "*", "abs", "ceil", "floor", "round", "sign", "count", "max", "min", "sum");
+
     private PolicyTypes() {}
 
     /** Passes changes to changeAdder, and throws if one of them retypes a column under such an operation of a policy. */
@@ -89,11 +92,12 @@ public final class PolicyTypes {
                     if (node instanceof PlanNode.Aggregate aggregate) {
                         aggregate
                                 .calls()
-                                .forEach(call -> operations.add(
-                                        describePrinted(call.outputs().getFirst(), call.arguments())));
+                                .forEach(call -> operations.add(describeSetCall(
+                                        call.name(), call.outputs().getFirst(), call.arguments())));
                     } else if (node instanceof PlanNode.Window window) {
                         window.calls()
-                                .forEach(call -> operations.add(describePrinted(call.output(), call.arguments())));
+                                .forEach(call ->
+                                        operations.add(describeSetCall(call.name(), call.output(), call.arguments())));
                     }
                 });
             }
@@ -108,7 +112,7 @@ public final class PolicyTypes {
             case Expression.Call call ->
                 Optional.of(call.name()
                         + call.arguments().stream()
-                                .map(argument -> describeKind(argument.type()))
+                                .map(argument -> describeKind(argument.type()) + describeScale(call.name(), argument))
                                 .toList()
                         + (call.name().equals("$field") ? "" : describePrinted(call, call.arguments())));
             case Expression.Cast cast
@@ -124,6 +128,22 @@ public final class PolicyTypes {
                             .anyMatch(operand -> operand.type().kind() == TypeKind.NUMERIC) -> Optional.of("numeric");
             default -> Optional.empty();
         };
+    }
+
+    /** Describes an aggregate or window call. */
+    private static String describeSetCall(String name, Expression result, List<Expression.Column> arguments) {
+        return describePrinted(result, arguments)
+                + arguments.stream()
+                        .map(argument -> describeScale(name, argument))
+                        .toList();
+    }
+
+    /** The scale of an argument decides the digits of a quotient, a root or an average. */
+    private static String describeScale(String functionName, Expression argument) {
+        DataType type = argument.type();
+        return type.kind() == TypeKind.NUMERIC && !SCALE_INDEPENDENT_FUNCTIONS.contains(functionName)
+                ? Integer.toString(type.scale())
+                : "";
     }
 
     /** Describes the types of operands if result may contain their text, and otherwise returns the empty string. */
