@@ -258,7 +258,7 @@ public final class IcebergSource implements TableSource {
             newTasks.forEach(task -> manifestPaths.add(task.file().manifestLocation()));
             context.mapConcurrently(newTasks, task -> describeFile(task, deletedRows))
                     .forEach(file -> file.ifPresent(addedFiles::add));
-            AddedFile.checkCount(addedFiles.size());
+            context.reservation().reserveFiles(addedFiles.size());
         });
         addBounds(addedFiles, manifestPaths, statistics, boundColumnIds);
         return new Difference(

@@ -110,7 +110,7 @@ public final class ParquetTree implements TableSource {
     @Override
     public Shape describeShape(@Nullable TableMetadata table) {
         if (table == null) {
-            AddedFile.checkCount(objectsByKey.size());
+            context.reservation().reserveFiles(objectsByKey.size());
             if (objectsByKey.isEmpty()) {
                 throw new NyalaException(SqlState.UNDEFINED_FILE, "location \"" + root + "\" has no data files");
             }
@@ -186,7 +186,7 @@ public final class ParquetTree implements TableSource {
                 : Map.of();
         List<ObjectInfo> addedObjects = Stream.concat(listNewObjects(table).stream(), outdatedObjects.values().stream())
                 .toList();
-        AddedFile.checkCount(addedObjects.size());
+        context.reservation().reserveFiles(addedObjects.size());
         List<AddedFile> addedFiles = context.mapConcurrently(
                 addedObjects,
                 object -> readFooter(object, footer -> {

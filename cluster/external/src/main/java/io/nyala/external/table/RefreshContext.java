@@ -19,7 +19,11 @@ import java.util.function.Function;
  *
  * @param cancellationCheck throws once the statement has ended
  */
-public record RefreshContext(ExternalFiles files, Consumer<String> warningSink, Runnable cancellationCheck) {
+public record RefreshContext(
+        ExternalFiles files,
+        Consumer<String> warningSink,
+        Runnable cancellationCheck,
+        AddedFileReservation reservation) {
     private static final int CONCURRENCY = 64;
 
     public ObjectStores getStores() {

@@ -9,6 +9,7 @@ import io.nyala.coordinator.statement.definition.PolicyTypes;
 import io.nyala.external.iceberg.IcebergCatalogs;
 import io.nyala.external.iceberg.IcebergSource;
 import io.nyala.external.table.AddedFile;
+import io.nyala.external.table.AddedFileReservation;
 import io.nyala.external.table.ColumnChanges;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.external.table.ParquetTree;
@@ -54,7 +55,8 @@ final class TableRefresher implements AutoCloseable {
                     if (isClosed.get()) {
                         throw new CancellationException("the statement has ended");
                     }
-                });
+                },
+                new AddedFileReservation());
     }
 
     /**
@@ -112,6 +114,7 @@ final class TableRefresher implements AutoCloseable {
     @Override
     public void close() {
         isClosed.set(true);
+        refresh.reservation().close();
         warnings.sendWarnings(context.getSession());
     }
 
