@@ -112,7 +112,7 @@ class PostgresOracleTest {
         try (LocalCluster tinyCluster =
                 startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "aggregation-divisor", "8192"))) {
             compareRandomQueries(tinyCluster, FIRST_SEED + AGGREGATION_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
-            // The matched rows freeze the table of the only instance. The unmatched ones follow, with other keys.
+            // Shows that the setting takes effect. FrozenTableTest has the merge of a later instance into such a table.
             tinyCluster.executeSql(0, """
                     CREATE TABLE pages AS SELECT md5(i::text) AS url FROM generate_series(0, 119) i;
                     CREATE TABLE visits AS SELECT md5((i % 100)::text) AS url, i FROM generate_series(1, 1000) i""");
