@@ -2,17 +2,29 @@ package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
+import io.nyala.rpc.Lane;
+import io.nyala.rpc.NodeAddress;
+import io.nyala.rpc.config.TransportConfig;
+import io.nyala.rpc.netty.NettyTransport;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -23,9 +35,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
-/** Each test has its own cluster, because one needs cold workers and the other can exhaust their heaps. */
+/** Each test has its own nodes, because one needs cold workers and others exhaust their heaps or permits. */
 @Timeout(240)
 class KnownOverloadBugsTest {
+    private static final int ECHO_TYPE = 140;
+
     private interface SessionTask {
         void runStatement(Connection connection, int sessionIndex) throws SQLException, IOException;
     }
@@ -72,6 +86,77 @@ class KnownOverloadBugsTest {
 
             assertThat(errors).as("the errors of the exports").isEmpty();
         }
+    }
+
+    /** A permit for a query without state takes about a twelfth of this pool. */
+    @Test
+    @KnownBug(id = "runtime-703", failure = "every role has a running query")
+    void largeQueryOfAFurtherRoleStartsBesideLongQueries(@TempDir Path directory) throws Exception {
+        int roleCount = 13;
+        List<Connection> connections = new ArrayList<>();
+        try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, 256 << 20, Map.of("query-threads", "1"))) {
+            for (int index = 0; index < roleCount; index++) {
+                cluster.executeSql(0, "CREATE USER analyst%d PASSWORD 'secret'".formatted(index));
+                connections.add(DriverManager.getConnection(cluster.getJdbcUrl(0), "analyst" + index, "secret"));
+            }
+            connections.forEach(connection -> {
+                var _ = QueryCluster.startQuery(
+                        connection, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS series (id)");
+            });
+            Await.waitUntil(
+                    "each query runs or waits",
+                    () -> cluster.readMetric("worker-1", "nyala_permits")
+                                    + cluster.readMetric("worker-1", "nyala_queued_queries")
+                            == roleCount);
+
+            Await.waitUntil(
+                    "every role has a running query",
+                    Duration.ofSeconds(10),
+                    () -> cluster.readMetric("worker-1", "nyala_permits") == roleCount);
+        } finally {
+            for (Connection connection : connections) {
+                connection.abort(Runnable::run);
+            }
+        }
+    }
+
+    /** The proxy forwards the CONTROL connection. Further ones stay in its backlog, as in that of a node without file descriptors. */
+    @Test
+    @KnownBug(id = "runtime-704", failure = "the connection has failed")
+    void connectionThatIsNeverAcceptedFailsAfterTheSilenceTimeout() throws Exception {
+        Duration silenceTimeout = Duration.ofSeconds(2);
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (NettyTransport server = NettyTransport.start(TransportConfig.forLoopback("server"));
+                NettyTransport client = NettyTransport.start(
+                        TransportConfig.forLoopback("client").withSilenceTimeout(silenceTimeout));
+                ServerSocket proxy = new ServerSocket(0, 8, loopback)) {
+            NodeAddress address = new NodeAddress("127.0.0.1", proxy.getLocalPort());
+            server.registerHandler(ECHO_TYPE, message -> message.respond(Unpooled.EMPTY_BUFFER));
+            CompletableFuture<Boolean> response = client.getConnection(address, Lane.CONTROL)
+                    .request(ECHO_TYPE, Unpooled.EMPTY_BUFFER, _ -> true, Duration.ofSeconds(60));
+            try (Socket clientSocket = proxy.accept();
+                    Socket serverSocket =
+                            new Socket(loopback, server.getLocalAddress().port())) {
+                forwardBytes(clientSocket, serverSocket);
+                forwardBytes(serverSocket, clientSocket);
+                assertThat(response.join()).isTrue();
+                CompletableFuture<Exception> failure = new CompletableFuture<>();
+
+                client.getConnection(address, Lane.BULK).addCloseListener(failure::complete);
+
+                Await.waitUntil("the connection has failed", silenceTimeout.multipliedBy(3), failure::isDone);
+            }
+        }
+    }
+
+    private static void forwardBytes(Socket source, Socket destination) {
+        Thread.ofPlatform().daemon().start(() -> {
+            try {
+                source.getInputStream().transferTo(destination.getOutputStream());
+            } catch (IOException _) {
+                // The test has closed the sockets.
+            }
+        });
     }
 
     /** Runs task repeatCount times in each of sessionCount concurrent sessions of worker-1, and returns the errors. */

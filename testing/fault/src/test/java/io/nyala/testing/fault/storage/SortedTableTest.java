@@ -10,6 +10,7 @@ import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.read.BatchFileReader;
 import io.nyala.parquet.read.ColumnReader;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
@@ -75,6 +76,16 @@ class SortedTableTest {
 
     @Test
     void sortingExistingFilesSendsAboutTwiceTheMetadataOfTheirLoad(@TempDir Path root) throws Exception {
+        checkMetadataOfSorting(root, 2.2);
+    }
+
+    @Test
+    @KnownBug(id = "runtime-717", failure = "the metadata bytes after the ALTER")
+    void sortingExistingFilesSendsLessMetadataThanTheirLoad(@TempDir Path root) throws Exception {
+        checkMetadataOfSorting(root, 1);
+    }
+
+    private static void checkMetadataOfSorting(Path root, double maxLoadMultiple) throws Exception {
         try (StorageCluster cluster =
                 StorageCluster.start(root, 1, LocalCluster.withoutSystemLogs(Map.of("compaction-delay", "1s")))) {
             String series = "nyala_topic_received_bytes_total{topic=\"metadata\"}";
@@ -90,7 +101,7 @@ class SortedTableTest {
 
             assertThat(cluster.nodes().readMetric("worker-1", series) - initialBytes - loadBytes)
                     .as("the metadata bytes after the ALTER")
-                    .isLessThan(2.2 * loadBytes);
+                    .isLessThan(maxLoadMultiple * loadBytes);
             assertThat(readFiles(cluster, "id")).hasSize(1000).allMatch(SortedTableTest::isSorted);
             assertThat(cluster.query("SELECT count(*) FROM events WHERE day = -id / 3 AND amount = -id"))
                     .containsExactly("3000");
