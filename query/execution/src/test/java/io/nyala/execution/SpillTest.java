@@ -33,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,36 @@ class SpillTest {
         PlanNode sort = new PlanNode.Sort(groupByKey(rows), List.of(new SortKey(key, true, false)));
         assertThat(runSpilling(new PlanNode.Limit(sort, keyCount - 8, 1)))
                 .containsExactly(createRow(List.of(List.of(7L)), keyCount + 7));
+    }
+
+    @Test
+    void rankFilterPassesAllRowsOnceItsKeysExceedTheMemory() {
+        PlanNode rows = createRows(ROW_COUNT, ROW_COUNT / 2);
+        PlanNode filter =
+                new PlanNode.RankFilter(rows, List.of(getKey(rows)), new SortKey(getId(rows), true, false), 1);
+
+        assertThat(engine.runPlan(aggregateRows(filter, engine.createCall("max", getId(rows)))))
+                .containsExactly(createRow(ROW_COUNT));
+    }
+
+    /** Each instance has a buffer for every partition of the join, and together they would exceed the memory. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void partitionsTextKeysInSeveralInstances(int instanceCount) {
+        List<List<Object>> rows = LongStream.range(0, 500_000)
+                .mapToObj(id -> createRow("key of thirty-two letters " + (100_000 + id)))
+                .toList();
+        PlanNode probe = engine.createTable(List.of(DataType.TEXT), rows);
+        PlanNode build = engine.createTable(List.of(DataType.TEXT), rows);
+        PlanNode join = new PlanNode.Join(
+                JoinKind.FULL,
+                probe,
+                build,
+                List.of(new JoinKey(getId(probe), getId(build), NullMatching.NEVER)),
+                Literal.TRUE,
+                null);
+
+        assertThat(engine.runPlan(engine.countRows(join), instanceCount)).containsExactly(createRow(500_000L));
     }
 
     @Test

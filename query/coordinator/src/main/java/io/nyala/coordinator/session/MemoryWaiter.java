@@ -17,6 +17,8 @@ final class MemoryWaiter implements SessionMemory.Acquirer {
     /** The holders of the memory may wait for this session, and no detection of deadlocks sees that. */
     private static final Duration URGENT_TIMEOUT = Duration.ofMinutes(5);
 
+    private static final long POLL_MILLIS = 1000;
+
     private final Session session;
     private @Nullable StatementContext statement;
 
@@ -37,24 +39,29 @@ final class MemoryWaiter implements SessionMemory.Acquirer {
 
     @Override
     public boolean acquireBytes(FairQuota.Account account, long totalBytes) {
-        Transaction transaction = session.findTransaction();
-        boolean isUrgent = session.getChannel().getProcessId() == QueryHistory.UNLISTED_PROCESS_ID
-                || (transaction != null && transaction.getOpenWrites().hasLockWrite());
         int groupId = ResourceGroup.resolveForRole(
                         session.getServices().metadata().getSnapshot(), session.getRoleId())
                 .createOwner(session.getRoleId())
                 .groupId();
+        boolean isUrgent = isAwaited();
         CompletableFuture<Void> grant = account.growTo(totalBytes, groupId, isUrgent);
-        if (!grant.isDone()) {
-            Duration timeout = isUrgent ? URGENT_TIMEOUT : QueryRunner.MAX_QUERY_TIME;
-            CompletableFuture<Void> wait = grant.copy().completeOnTimeout(null, timeout.toSeconds(), TimeUnit.SECONDS);
-            try {
-                awaitGrant(wait);
-            } finally {
-                wait.cancel(false);
+        long deadlineNanos = System.nanoTime() + (isUrgent ? URGENT_TIMEOUT : QueryRunner.MAX_QUERY_TIME).toNanos();
+        while (!grant.isDone() && System.nanoTime() - deadlineNanos < 0) {
+            awaitGrant(grant.copy().completeOnTimeout(null, POLL_MILLIS, TimeUnit.MILLISECONDS));
+            if (!isUrgent && !grant.isDone() && isAwaited()) {
+                isUrgent = true;
+                grant = account.growTo(totalBytes, groupId, true);
+                deadlineNanos = System.nanoTime() + URGENT_TIMEOUT.toNanos();
             }
         }
         return grant.isDone();
+    }
+
+    /** Whether the holders of the memory may be waiting for this session: for its locks, or for its shared commit. */
+    private boolean isAwaited() {
+        Transaction transaction = session.findTransaction();
+        return session.getChannel().getProcessId() == QueryHistory.UNLISTED_PROCESS_ID
+                || (transaction != null && transaction.getOpenWrites().hasAwaitedLock());
     }
 
     private void awaitGrant(CompletableFuture<Void> grant) {

@@ -43,9 +43,10 @@ public final class OpenWrites {
         return writeId == lockWriteId && writeIds.contains(writeId);
     }
 
-    /** Whether the transaction may hold locks. */
-    public boolean hasLockWrite() {
-        return writeIds.contains(lockWriteId);
+    /** Whether another transaction waits for a lock of this one, as far as this worker knows. */
+    public boolean hasAwaitedLock() {
+        return writeIds.contains(lockWriteId)
+                && metadata.getSnapshot().getFileLocks().isAwaited(lockWriteId);
     }
 
     public int getCount() {

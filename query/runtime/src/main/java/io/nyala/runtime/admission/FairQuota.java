@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * limit nor accounts that all wait for each other stop. Thread-safe. See journal/session-memory.md.
  */
 public final class FairQuota {
-    /** The limit is exceeded only while the accounts that do not wait hold at most this share of it. */
+    /** Except by an urgent request, the limit is exceeded only while the accounts that do not wait hold at most this share of it. */
     private static final int OVERDRAFT_DIVISOR = 4;
 
     /** A request of this share of the limit, or more, is granted only while its group holds no more than is free. */
@@ -41,7 +41,7 @@ public final class FairQuota {
          * Requests that the account hold totalBytes. Call shrinkTo to stop waiting.
          *
          * @param newGroupId ShareOwner.groupId; ignored if the account holds bytes
-         * @param isUrgentRequest whether waiting accounts may depend on this one, so that only the limit may delay it
+         * @param isUrgentRequest whether other accounts may depend on this one, so that it waits only while another exceeds the limit
          */
         public CompletableFuture<Void> growTo(long totalBytes, int newGroupId, boolean isUrgentRequest) {
             CompletableFuture<Void> future = new CompletableFuture<>();
@@ -138,7 +138,7 @@ public final class FairQuota {
             long totalBytes = account.heldBytes + account.requestedBytes;
             Long minBlockedBytes = minBlockedBytesByGroupId.get(account.groupId);
             boolean isGranted;
-            if (account == overdrawnAccount) {
+            if (account == overdrawnAccount || account.requestedBytes == 0) {
                 isGranted = true;
             } else if (!account.isUrgent && minBlockedBytes != null && totalBytes > minBlockedBytes / 2) {
                 isGranted = false;
@@ -149,7 +149,8 @@ public final class FairQuota {
                         || (minBlockedBytes == null
                                 && groupBytes == waitingBytesByGroupId.getOrDefault(account.groupId, 0L));
             } else {
-                isGranted = overdrawnAccount == null && usedBytes - waitingBytes <= getLimitBytes() / OVERDRAFT_DIVISOR;
+                isGranted = overdrawnAccount == null
+                        && (account.isUrgent || usedBytes - waitingBytes <= getLimitBytes() / OVERDRAFT_DIVISOR);
                 overdrawnAccount = isGranted ? account : overdrawnAccount;
             }
             if (isGranted) {

@@ -248,29 +248,6 @@ class OverloadTest {
         }
     }
 
-    /** The buffers that partition the inputs would together exceed the limit. */
-    @Test
-    void aSpillingJoinShrinksItsBuffersAtTheMemoryLimit() throws SQLException {
-        cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '16MB'");
-        try (Connection analyst = logInAnalyst()) {
-            LocalCluster.executeSql(analyst, "SET instances_per_node = 8");
-            assertThat(queryValue(analyst, "SELECT count(*) FROM facts FULL JOIN facts AS other USING (note)"))
-                    .isEqualTo("1000000");
-        }
-    }
-
-    /** The table of the optional filter below the window would need more than the limit. */
-    @Test
-    void theLatestRowPerKeySpillsAtTheMemoryLimit() throws SQLException {
-        cluster.executeSql(0, "ALTER ROLE analyst SET max_query_memory = '24MB'");
-        try (Connection analyst = logInAnalyst()) {
-            assertThat(queryValue(analyst, """
-                    SELECT count(*) FROM (
-                        SELECT row_number() OVER (PARTITION BY repeat(md5((id / 4)::text), 4) ORDER BY id DESC) AS position FROM facts
-                    ) AS ranked WHERE position = 1""")).isEqualTo("250001");
-        }
-    }
-
     /** A search for each bound from its own row would read pages of the spill file for every row, and take hours. */
     @Test
     void aWideRangeFrameOverASpilledPartitionFinishes() throws SQLException {

@@ -128,6 +128,27 @@ class SessionHeapTest {
         }
     }
 
+    /** Each waiter holds a lock of its own, and the memory of a long statement. Together they would take the whole quota. */
+    @Test
+    void holderOfALockGetsMemoryBesideTheStatementsThatWaitForIt() throws Exception {
+        int waiterCount = 20;
+        cluster.executeSql(0, """
+                CREATE TABLE counters PARTITIONED BY (id) AS SELECT id, 0 AS total FROM generate_series(0, %d) id;
+                GRANT ALL ON counters TO analyst""".formatted(waiterCount));
+        String padding = "/*" + ",".repeat(40_000) + "*/";
+        for (int id = 0; id <= waiterCount; id++) {
+            LocalCluster.executeSql(connections.get(id), "BEGIN; UPDATE counters SET total = 1 WHERE id = " + id);
+        }
+        for (Connection waiter : connections.subList(1, 1 + waiterCount)) {
+            var _ = QueryCluster.startQuery(waiter, "UPDATE counters SET total = 2 " + padding + " WHERE id = 0");
+        }
+        waitUntil("the waiters hold their memory", () -> countSessions("state = 'running'") >= 7);
+
+        LocalCluster.executeSql(connections.getFirst(), "SET statement_timeout = '60s'");
+        assertThat(LocalCluster.executeSql(connections.getFirst(), "SELECT count(*) " + padding + " FROM notes"))
+                .containsExactly(List.of("2000"));
+    }
+
     @Test
     void partlyReadCursorsHoldOnlyChargedMemory() throws Exception {
         for (Connection connection : connections) {

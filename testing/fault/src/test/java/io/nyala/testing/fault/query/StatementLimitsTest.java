@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -116,9 +117,9 @@ class StatementLimitsTest {
         assertThat(cluster.executeSql(0, sql)).containsExactly(List.of("10"));
     }
 
-    /** The other worker decodes and compiles the chain too, and several attempts fit the heap. */
+    /** Each worker compiles the chain three times at once. */
     @Test
-    void longChainOfOuterJoinsRunsOnBothWorkers() throws SQLException {
+    void longChainsOfOuterJoinsFitTheHeap() throws SQLException {
         cluster.executeSql(0, """
                 CREATE TABLE facts PARTITIONED BY (part) AS
                 SELECT id, id % 1000 AS code, id % 4 AS part FROM generate_series(1, 400000) AS series (id)""");
@@ -126,10 +127,22 @@ class StatementLimitsTest {
                 .formatted(
                         joinParts(900, "", index -> " LEFT JOIN d t%1$d ON t%1$d.id = facts.code".formatted(index)),
                         joinParts(900, " AND ", index -> "t%d.name IS NULL".formatted(index)));
-        try (Connection connection = cluster.openConnection(0)) {
-            LocalCluster.executeSql(connection, "SET node_opening_micros = 0; SET statement_timeout = '200s'");
+        List<Connection> connections = new ArrayList<>();
+        try {
+            while (connections.size() < 3) {
+                connections.add(cluster.openConnection(0));
+                LocalCluster.executeSql(
+                        connections.getLast(), "SET node_opening_micros = 0; SET statement_timeout = '200s'");
+            }
+            List<CompletableFuture<QueryCluster.Result>> results = connections.stream()
+                    .map(connection -> QueryCluster.startQuery(connection, sql))
+                    .toList();
 
-            assertThat(LocalCluster.executeSql(connection, sql)).containsExactly(List.of("4"));
+            assertThat(results).map(result -> result.join().rows()).containsOnly(List.of(List.of("4")));
+        } finally {
+            for (Connection connection : connections) {
+                connection.close();
+            }
         }
         cluster.getWorkerNames()
                 .forEach(name -> assertThat(cluster.readLog(name)).doesNotContain("OutOfMemoryError"));
