@@ -6,6 +6,6 @@
 
 **Cause.** Any other table id started a new Iceberg table, which is meant for a table that was dropped and created again.
 
-**Fix.** Each snapshot records its table's name as `nyala.source`, and an export with another id and another name is refused. For a directory of release 0.5, the name is that of the recorded id in the cluster, if it still exists.
+**Fix.** Each snapshot records its table's name as `nyala.source`, and an export with another id and another name is refused. A directory of release 0.5 is protected from its next export on.
 
 **Test.** `IcebergExportTest.exportOfAnotherTableIsNotReplaced`.

@@ -8,8 +8,8 @@ rows of the first.
 **Cause.** `ParquetUploadReader.openNextFile` reads the last file's footer, whose positions then point into the first file. Nothing
 checks the bytes between the last position and the footer.
 
-**Fix.** `ForeignFooters` searches the bytes after the last page for the end of one file and the start of another, for `COPY`, loads, imports and external tables. It does so only if those bytes outnumber the pages', as they must in a concatenation.
+**Fix.** `ForeignFooters` searches for the end of one file and the start of another, for `COPY`, loads, imports and external tables. It does so only where the footer leaves bytes unexplained; see [lake-947](lake-947-concatenation-with-a-larger-last-file.md).
 
 **Test.** `LoadValueRulesTest#copyRefusesConcatenatedParquetFiles`.
 
-**Cost.** Small files with large Bloom filters are read once more.
+**Cost.** The header of a file's last Bloom filter may be read with its footer.

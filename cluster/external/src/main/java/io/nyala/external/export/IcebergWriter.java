@@ -119,7 +119,10 @@ public final class IcebergWriter implements Closeable {
             Set<String> keptKeys, List<Path> addedPaths, String state, Source source, Duration retention)
             throws IOException {
         List<DataFile> keptFiles = keptKeys.stream().map(filesByKey::remove).toList();
-        if (pending == committed && filesByKey.isEmpty() && addedPaths.isEmpty()) {
+        if (pending == committed
+                && filesByKey.isEmpty()
+                && addedPaths.isEmpty()
+                && getSource().name.equals(source.name)) {
             directory.updateVersionHint();
             return directory.getMetadataFile();
         }

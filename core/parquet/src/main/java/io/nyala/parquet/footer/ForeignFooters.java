@@ -36,23 +36,39 @@ public final class ForeignFooters {
         ByteWindow window = new ByteWindow();
         int length = FooterParser.readLength(input, window);
         ParquetFooter footer = parseFooter(input, window, length);
-        checkSingleFile(input, footer, input.getSizeBytes() - length - FooterParser.TAIL_BYTES);
+        checkSingleFile(input, footer, length);
         return footer;
     }
 
     /**
-     * The last footer of concatenated files of one layout describes the pages of the first file. The end of that file then
-     * follows those pages, and is at least their size before the footer.
+     * The last footer of concatenated files of one layout describes the pages of the first file. The earlier files then
+     * have as many bytes as lie between all that the footer refers to and the footer, and the first has a footer of similar size.
      */
-    private static void checkSingleFile(ParquetInput input, ParquetFooter footer, long footerPosition) {
-        long dataEnd = footer.rowGroups().stream()
-                .flatMap(rowGroup -> rowGroup.chunks().stream())
-                .mapToLong(chunk -> chunk.position() + chunk.length())
-                .max()
-                .orElse(Integer.BYTES);
+    private static void checkSingleFile(ParquetInput input, ParquetFooter footer, int footerBytes) {
+        long footerPosition = input.getSizeBytes() - footerBytes - FooterParser.TAIL_BYTES;
+        long referencedEnd = Integer.BYTES;
+        BloomFilterLocation lastFilter = null;
+        for (RowGroup rowGroup : footer.rowGroups()) {
+            for (ColumnChunk chunk : rowGroup.chunks()) {
+                referencedEnd = Math.max(
+                        referencedEnd,
+                        Math.max(
+                                chunk.position() + chunk.length(),
+                                chunk.offsetIndexLength() == 0
+                                        ? 0
+                                        : chunk.offsetIndexPosition() + chunk.offsetIndexLength()));
+                lastFilter = chunk.bloomFilter() == null ? lastFilter : chunk.bloomFilter();
+            }
+        }
         ByteWindow window = new ByteWindow();
-        for (long start = dataEnd; start < footerPosition - dataEnd; start += SEARCH_BYTES) {
-            int length = (int) Math.min(SEARCH_BYTES + BOUNDARY_BYTES, footerPosition - start);
+        int minFileBytes = footerBytes / 2;
+        if (lastFilter != null && footerPosition - referencedEnd > minFileBytes) {
+            BloomFilterLocation.Bits bits = lastFilter.findBits(input, window);
+            referencedEnd = Math.max(referencedEnd, bits.position() + bits.sizeBytes());
+        }
+        for (long start = minFileBytes; start < footerPosition - referencedEnd; start += SEARCH_BYTES) {
+            int length = (int)
+                    Math.min(SEARCH_BYTES + BOUNDARY_BYTES, footerPosition - referencedEnd + Integer.BYTES - start);
             input.loadWindow(window, start, length);
             for (int offset = 0; offset <= length - BOUNDARY_BYTES; offset++) {
                 int index = window.getIndex(start) + offset;

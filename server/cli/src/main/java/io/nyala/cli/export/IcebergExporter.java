@@ -59,7 +59,13 @@ final class IcebergExporter {
                 .getOrDefault("", "");
         Map<String, String> columnIdsByName =
                 queryMap("SELECT attname, attnum FROM pg_catalog.pg_attribute WHERE attrelid = " + tableId);
-        assignKeys(tableId);
+        Map.Entry<String, String> name = queryMap(
+                        "SELECT nspname, relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = "
+                                + tableId)
+                .entrySet()
+                .iterator()
+                .next();
+        assignKeys(name.getKey(), name.getValue());
         List<String> expressions = chooseExpressions();
 
         // A file without rows carries the schema. The state is the table's id, and then the scales of its unconstrained
@@ -69,7 +75,7 @@ final class IcebergExporter {
         String exportedId = writer.getState().split(",", -1)[0];
         String address = connection.getMetaData().getURL().replaceFirst("\\?.*", "");
         IcebergWriter.Source source = new IcebergWriter.Source(
-                querySourceNames(tableId).getOrDefault(tableId, ""),
+                name.getKey() + "." + name.getValue(),
                 UUID.nameUUIDFromBytes(address.getBytes(StandardCharsets.UTF_8)).toString());
         checkSameSource(exportedId, tableId, source);
         if (exportedId.equals(tableId)) {
@@ -99,19 +105,16 @@ final class IcebergExporter {
 
     /**
      * Throws unless the table has the exported one's name, or is that table after a rename. Another cluster issues the same ids, so
-     * a rename also needs the same address, or an unchanged partition.
+     * a rename also needs the same address, or an unchanged partition. Release 0.5 recorded no name.
      */
-    private void checkSameSource(String exportedId, String tableId, IcebergWriter.Source source) throws SQLException {
+    private void checkSameSource(String exportedId, String tableId, IcebergWriter.Source source) {
         if (exportedId.equals(tableId)
-                && (writer.getSource().name().isEmpty()
-                        || writer.getSource().addressDigest().equals(source.addressDigest())
+                && (writer.getSource().addressDigest().equals(source.addressDigest())
                         || unwrittenPartitionsByKey.keySet().stream().anyMatch(writer::hasFile))) {
             return;
         }
         String exportedName = writer.getSource().name();
-        if (exportedName.isEmpty() && !exportedId.isEmpty()) {
-            exportedName = querySourceNames(exportedId).getOrDefault(exportedId, "");
-        }
+
         if (!exportedName.isEmpty() && !exportedName.equals(source.name())) {
             throw new NyalaException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -119,13 +122,6 @@ final class IcebergExporter {
                                     .formatted(exportedName, source.name()))
                     .withHint("Export to a new directory, or delete this one first.");
         }
-    }
-
-    /** Returns the qualified name of the table by its id, or nothing if there is none. */
-    private Map<String, String> querySourceNames(String tableId) throws SQLException {
-        return queryMap(
-                "SELECT c.oid, nspname || '.' || relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = "
-                        + Long.parseLong(tableId));
     }
 
     /** Returns the scale that each unconstrained numeric of columns has in the Iceberg table, or 0 for a new one. */
@@ -162,18 +158,12 @@ final class IcebergExporter {
     }
 
     /** A file id names immutable rows, but a new or restored cluster issues it again. A partition whose files the role cannot see, as under a row policy, gets a new key each time. */
-    private void assignKeys(String tableId) throws SQLException {
-        Map.Entry<String, String> name = queryMap(
-                        "SELECT nspname, relname FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE c.oid = "
-                                + tableId)
-                .entrySet()
-                .iterator()
-                .next();
-        Map<String, String> digestsByPartition = queryMap(
-                """
+    private void assignKeys(String schemaName, String tableName) throws SQLException {
+        Map<String, String> digestsByPartition =
+                queryMap("""
                 SELECT partition, md5(string_agg(concat_ws(' ', file_id, size_bytes, row_count, checksum), ',' ORDER BY file_id))
                 FROM system.files WHERE schema_name = %s AND table_name = %s GROUP BY partition
-                """.formatted(SqlQuoting.quoteLiteral(name.getKey()), SqlQuoting.quoteLiteral(name.getValue())));
+                """.formatted(SqlQuoting.quoteLiteral(schemaName), SqlQuoting.quoteLiteral(tableName)));
         for (List<PartitionPath.Assignment> partition : table.partitions()) {
             String digest = digestsByPartition.get(
                     partition.stream().map(this::formatListedValue).collect(Collectors.joining("/")));

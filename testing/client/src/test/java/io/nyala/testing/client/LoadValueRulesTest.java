@@ -232,13 +232,14 @@ class LoadValueRulesTest extends LoadTestBase {
                 .containsExactly("object");
     }
 
-    @Test
-    void copyRefusesConcatenatedParquetFiles() throws IOException, SQLException {
-        execute("CREATE TABLE t (id int)");
+    @ParameterizedTest
+    @ValueSource(strings = {"'b'", "string_agg(md5(i::text), '') FROM generate_series(1, 100) i"})
+    void copyRefusesConcatenatedParquetFiles(String lastValue) throws IOException, SQLException {
+        execute("CREATE TABLE t (id text)");
         CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
         ByteArrayOutputStream files = new ByteArrayOutputStream();
-        copies.copyOut("COPY (SELECT 1 AS id) TO STDOUT (FORMAT parquet)", files);
-        copies.copyOut("COPY (SELECT 2 AS id) TO STDOUT (FORMAT parquet)", files);
+        copies.copyOut("COPY (SELECT 'a' AS id) TO STDOUT (FORMAT parquet)", files);
+        copies.copyOut("COPY (SELECT (SELECT " + lastValue + ") AS id) TO STDOUT (FORMAT parquet)", files);
         assertThat(catchThrowable(() -> copies.copyIn(
                         "COPY t FROM STDIN (FORMAT parquet)", new ByteArrayInputStream(files.toByteArray()))))
                 .as("the error of COPY")

@@ -166,6 +166,19 @@ class IcebergExportTest extends LakeTestBase {
     }
 
     @Test
+    void directoryWithoutARecordedSourceAcceptsARotatedTable() throws Exception {
+        execute("CREATE TABLE t AS SELECT 1 AS id");
+        runExport(0);
+        removeSource("v1");
+        execute("ALTER TABLE t RENAME TO former; CREATE TABLE t AS SELECT 2 AS id");
+        assertExportMatches("v2.");
+
+        removeSource("v2");
+        assertExportMatches("0 of its 1", "v3.");
+        assertThat(runExport(cluster.getSqlUrl(0), schemaName + ".former", 1)).contains("holds the export");
+    }
+
+    @Test
     void plainExportStoresAKeyWhoseDirectoryOthersMisread() throws Exception {
         execute(
                 "CREATE TABLE t PARTITIONED BY (_day, \"a b\", site) AS SELECT 1 AS id, 2 AS _day, 3 AS \"a b\", 4 AS site");
@@ -177,6 +190,12 @@ class IcebergExportTest extends LakeTestBase {
         assertThat(tree.toFile().list()).containsExactly("site=4");
         assertThat(queryDuckDb("SELECT id, _day, \"a b\", site FROM '" + tree + "/*/*.parquet'"))
                 .containsExactly("1|2|3|4");
+    }
+
+    /** Makes a version look like one of release 0.5. */
+    private void removeSource(String version) throws IOException {
+        Path path = directory.resolve("metadata/" + version + ".metadata.json");
+        Files.writeString(path, Files.readString(path).replace("nyala.source", "other"));
     }
 
     private void assertExportMatches(String... expectedTexts) throws Exception {
