@@ -34,6 +34,9 @@ was modified since the boot (`BootTime`). That also covers the likeliest case, a
 **What remains.** Run A: an operator starts a new cluster with `--bootstrap`, or with a file that was just written, and `docs/deployment.md` promises that it serves. Run B: the image's own boot script does the same, or the disks are rolled back without a boot, while all later workers are silent.
 Both give the same explicit statement that the cluster has never served, and a command after the start could be in that script too.
 
+**A count of workers** that a first start must hear was considered later, and not built. Its default would have to be 1, or a cluster of one worker could not start, so the reported run would stay as it is. The operator who
+leaves `--bootstrap` in a script against the instructions is also the one who would not set it.
+
 **Tests.** `CatalogNodeTest` and `FirstStartTokenTest.tokenFromBeforeTheBootStartsNoHistory`. A booted image is now the simulation's start without a permit, `FirstStartSimulationTest.catalogDisksFromBeforeTheFirstStartWaitForTheWorkers`.
 
 ## Third proposal: a count of expected workers

@@ -8,7 +8,7 @@
 
 **Fix.** A superuser can run `DROP PARTITION` on `pg_log.audit_log` and `pg_log.query_history`, as `system.files` names them. It removes only the files of which every holder has answered that it has no intact replica, and that no restored backup supplies. It fails if there is none, and is audited.
 
-The first version took `live_replica_count = 0` for proof. A model tester of the fix dropped intact files with it just after a restart, before their holders had confirmed them.
+The first version took `live_replica_count = 0` for proof. During a restore that also dropped intact files ([operations-945](operations-945-drop-discards-intact-audit-files.md)).
 
 **Test.** `LostFileTest.onlyALostFileOfTheAuditLogCanBeDropped`, and `KnownOperatorBugsTest.anAuditFileWhoseHoldersAreStoppedCannotBeDropped`.
 

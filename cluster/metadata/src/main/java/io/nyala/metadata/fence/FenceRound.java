@@ -3,6 +3,7 @@ package io.nyala.metadata.fence;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.LogPosition;
@@ -72,7 +73,16 @@ final class FenceRound {
                         .isEmpty();
     }
 
+    /** A round that never ended would count as running for good. A later one finds the copy of a corrupt file. */
     private void evaluateReplies() {
+        try {
+            advanceRound();
+        } catch (CorruptBlobException e) {
+            result.completeExceptionally(e);
+        }
+    }
+
+    private void advanceRound() {
         controlLoop.checkInLoop();
         if (result.isDone()) {
             return;

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.metadata.history.Histories;
 import io.nyala.metadata.proto.LogPosition;
 import io.nyala.metadata.state.MetadataState;
@@ -64,11 +65,11 @@ public final class VisibilityFence {
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
         Request request = new Request(minVersion, allowStale, this::getAwaitedNames);
         controlLoop.execute(() -> {
-            startRequest(request);
             scheduleWhilePending(request, MetadataService.TIMEOUT, () -> finishUnfenced(request));
             if (allowStale) {
                 scheduleWhilePending(request, STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
             }
+            startRequest(request);
         });
         return request.result;
     }
@@ -153,9 +154,13 @@ public final class VisibilityFence {
         requests.forEach(request -> request.awaitedNames = round::listAwaitedNodes);
         runRound(round).whenComplete((_, error) -> {
             runningRoundCount--;
-            if (error == null) {
-                finishFenced(requests, round::isSatisfiedBy);
-            } else {
+            try {
+                if (error == null) {
+                    finishFenced(requests, round::isSatisfiedBy);
+                } else {
+                    requests.forEach(this::retryRequest);
+                }
+            } catch (CorruptBlobException _) {
                 requests.forEach(this::retryRequest);
             }
             startRound();
@@ -235,6 +240,14 @@ public final class VisibilityFence {
         }
     }
 
+    private List<String> listAwaitedNames(Request request) {
+        try {
+            return request.awaitedNames.get();
+        } catch (CorruptBlobException _) {
+            return List.of("the nodes that can replace its corrupt metadata file");
+        }
+    }
+
     private void completeIfStaleAllowed(Request request) {
         MetadataState state = environment.getState();
         if (request.allowStale && state.getVersion() >= Math.max(1, request.minVersion)) {
@@ -258,7 +271,7 @@ public final class VisibilityFence {
                                 SqlState.CANNOT_CONNECT_NOW,
                                 "this worker is at metadata version %d and cannot reach the catalog service to obtain version %d"
                                         .formatted(state.getVersion(), request.minVersion))
-                        : new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeWait(request.awaitedNames.get()))
+                        : new NyalaException(SqlState.CANNOT_CONNECT_NOW, describeWait(listAwaitedNames(request)))
                                 .withHint(
                                         "Start those nodes; catalog replicas are named by address. With SET allow_stale_reads = on, a superuser reads the last known metadata."));
     }

@@ -7,8 +7,10 @@ import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -21,7 +23,11 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
     private static final int QUERIES_PER_ROUND = 12;
     private static final int LOOKUPS_PER_ROUND = 6;
     private static final int JOINS_PER_ROUND = 4;
+    private static final int FAILING_QUERIES_PER_ROUND = 3;
     private static final int EVENT_COUNT = 14;
+    private static final List<String> FAILING_CALLS = List.of(
+            "sum(CASE WHEN kind = 1 AND part = 0 THEN 1.7e308 ELSE 1 END::float8)",
+            "max(CASE WHEN kind = 2 AND part = 0 THEN 2147483647 ELSE 1 END + id)");
     private static final List<String> ZONES = List.of("Europe/Berlin", "Europe/Berlin", "UTC", "Asia/Kathmandu");
     private static final List<String> KEYS = List.of(
             "kind",
@@ -82,6 +88,8 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
 
     private final Random random = new Random(Long.getLong("nyala.derived.seed", 1));
     /** A generator of its own, so that the joins do not change the sequence of the other queries and the events. */
+    private final Random failureRandom = new Random(3);
+
     private final Random joinRandom = new Random(Long.getLong("nyala.derived.seed", 1));
 
     private final List<String> versions = new ArrayList<>();
@@ -98,12 +106,16 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                 CREATE INDEX ON facts (code); CREATE INDEX ON facts (id); CREATE INDEX ON facts (kind); CREATE INDEX ON facts (at);
                 CREATE ROLLUP hourly AS SELECT date_trunc('hour', at), ratio, avg(price), count(DISTINCT customer) FROM facts GROUP BY 1, 2;
                 CREATE ROLLUP filtered AS SELECT kind, status, avg(price), avg(quantity), min(code) FROM facts WHERE quantity > 3 GROUP BY 1, 2""");
+        // Each fails for one kind in the first partition, so that some files are covered and others fail at every scan.
+        execute("CREATE ROLLUP failing AS SELECT kind, status, %s FROM facts GROUP BY 1, 2"
+                .formatted(String.join(", ", FAILING_CALLS)));
         createScanTable();
         execute("""
         CREATE ROLLUP scanned AS SELECT dock, kind, status, at::date, sum(fee), avg(price), min(code), count(DISTINCT customer)
         FROM scans JOIN facts ON id = fact_id GROUP BY 1, 2, 3, 4;
         CREATE ROLLUP docked AS SELECT dock, kind, sum(fee), avg(price), avg(quantity)
         FROM facts JOIN scans ON id = fact_id WHERE fee > 50 GROUP BY 1, 2""");
+        Set<String> outcomes = new HashSet<>();
         for (int round = 0; round < ROUND_COUNT; round++) {
             versions.add(LocalCluster.executeSql(session, "SELECT max(metadata_version) FROM system.queries")
                     .getFirst()
@@ -125,6 +137,9 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                 checkResult(generateLookup());
             }
             execute(random.nextBoolean() ? "COMMIT" : "ROLLBACK");
+            for (int index = 0; index < FAILING_QUERIES_PER_ROUND; index++) {
+                outcomes.add(checkOutcome(generateFailingAggregation()));
+            }
             if (round % 4 == 0) {
                 execute(
                         round % 8 == 0
@@ -132,8 +147,10 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                                 : "INSERT INTO scans " + selectScans(2 * nextId - 900, 2 * nextId + 900));
             }
         }
-        assertThat(execute("SELECT min(use_count) > 0, sum(use_count) > %d FROM system.rollups"
-                        .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 4)))
+        assertThat(outcomes).contains("22003").anyMatch(outcome -> outcome.startsWith("["));
+        assertThat(execute(
+                        "SELECT min(use_count) > 0, sum(use_count) FILTER (WHERE rollup_name <> 'failing') > %d FROM system.rollups"
+                                .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 4)))
                 .as(execute("SELECT rollup_name, use_count FROM system.rollups"))
                 .isEqualTo("[[t, t]]");
         assertThat(execute("SELECT min(use_count) > 0 FROM system.indexes")).isEqualTo("[[t]]");
@@ -145,7 +162,8 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
             case 1, 5, 9, 12 ->
                 Await.waitUntil(
                         "all files are covered",
-                        () -> execute("SELECT coverage FROM system.rollups UNION SELECT coverage FROM system.indexes")
+                        () -> execute(
+                                        "SELECT coverage FROM system.rollups WHERE rollup_name <> 'failing' UNION SELECT coverage FROM system.indexes")
                                 .equals("[[1]]"));
             case 2 -> damageDerivedFiles(random);
             case 3 -> execute("INSERT OVERWRITE facts " + selectNewFacts(2000, Integer.toString(random.nextInt(4))));
@@ -227,6 +245,14 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
                         joinRandom.nextInt(6) == 0 ? "FOR SYSTEM_VERSION AS OF " + chooser.apply(versions) : "",
                         chooser.apply(List.of("fee > 50", "fee > 50", "dock <> 1", "shift > 0")),
                         joinRandom.nextBoolean() ? "true" : chooser.apply(CONDITIONS));
+    }
+
+    private String generateFailingAggregation() {
+        return "SELECT status, %s FILTER (WHERE kind <> %d) FROM facts f WHERE %s GROUP BY 1"
+                .formatted(
+                        FAILING_CALLS.get(failureRandom.nextInt(FAILING_CALLS.size())),
+                        failureRandom.nextInt(4),
+                        CONDITIONS.get(failureRandom.nextInt(CONDITIONS.size())));
     }
 
     private String generateLookup() {

@@ -1,0 +1,90 @@
+package io.nyala.testing.fault.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.nyala.testing.fault.query.BlockedFileCalls;
+import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
+import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Faults of the disk that holds a worker's metadata. */
+@Timeout(180)
+class MetadataDiskTest {
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = LocalCluster.start(directory.resolve("cluster"), 3);
+        BlockedFileCalls.restartWorkers(cluster, directory.resolve("faults.so"));
+        Await.waitUntil(
+                "the table exists",
+                () -> cluster.executeSql(0, "CREATE TABLE IF NOT EXISTS trips AS SELECT 1 AS km")
+                        .isEmpty());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void errorNamesABlockedDisk() throws Exception {
+        try (Connection session = cluster.openConnection(2)) {
+            Path trigger = Files.createFile(cluster.getDataDirectory("worker-3").resolve("metadata/block-writes"));
+            try {
+                cluster.executeSql(0, "INSERT INTO trips VALUES (2)");
+                cluster.executeSql(0, "INSERT INTO trips VALUES (3)");
+                assertThatThrownBy(() -> LocalCluster.executeSql(session, "TABLE trips"))
+                        .hasFieldOrPropertyWithValue("SQLState", "57P03")
+                        .hasMessageContaining("the disk of its data directory does not answer");
+            } finally {
+                Files.delete(trigger);
+            }
+        }
+    }
+
+    /** Background work may meet the corruption first. */
+    @Test
+    @KnownBug(id = "operations-709", failure = "the first query after the corruption", isIntermittent = true)
+    void queryWaitsForTheCopyOfACorruptFile() throws Exception {
+        // A new worker's first copy of the metadata goes into packs.
+        cluster.addWorkers(1);
+        try (Connection session = cluster.openConnection(3)) {
+            session.setNetworkTimeout(Runnable::run, (int) Await.DEFAULT_TIMEOUT.toMillis());
+            LocalCluster.executeSql(session, "SELECT 1");
+            try (DirectoryStream<Path> packs = Files.newDirectoryStream(
+                    cluster.getDataDirectory("worker-4").resolve("metadata"), "pack-*")) {
+                for (Path pack : packs) {
+                    Files.write(pack, new byte[(int) Files.size(pack)], StandardOpenOption.WRITE);
+                }
+            }
+            // Drops the verified copies on the heap.
+            Process collection = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "jcmd")
+                                    .toString(),
+                            Long.toString(cluster.findProcess("worker-4")
+                                    .orElseThrow()
+                                    .pid()),
+                            "GC.run")
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            assertThat(collection.waitFor()).isZero();
+
+            Throwable error = catchThrowable(() -> LocalCluster.executeSql(session, "TABLE trips"));
+            assertThat(session.isClosed()).as("whether the query has hung").isFalse();
+            assertThat(error).as("the first query after the corruption").isNull();
+        }
+    }
+}
