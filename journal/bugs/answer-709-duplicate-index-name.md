@@ -8,6 +8,6 @@
 
 **Fix.** `SET SCHEMA` and `UNDROP` refuse with 42P07. From feature level 7 these statements and `CREATE` verify the name at the commit, by the key `TABLE_OBJECT_NAME`.
 
-**Limit.** A `CREATE ROLLUP` that commits during an open `SET SCHEMA` of its table can still repeat a name. Verifying the table's rollups would make automatic ones fail that transaction.
+**Cost.** `SET SCHEMA` also verifies that the table has gained no index or rollup. An automatic rollup that is added or dropped during its transaction therefore fails that with 40001.
 
 **Test.** `StoredDefinitionTest.changeThatWouldBreakADefinitionIsRefused` and `concurrentChangesDoNotBothCommit`.

@@ -204,6 +204,7 @@ class StoredDefinitionTest extends ClientTestBase {
             CREATE POLICY p ON shipments USING (id IN (SELECT kg / 2 FROM %1$s_moved.allowed)) | ALTER TABLE %1$s_moved.allowed ALTER kg TYPE numeric(12,2)
             CREATE INDEX by_id ON %1$s_moved.allowed (id) | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
             CREATE POLICY p ON shipments TO %1$s_other USING (true) | DROP ROLE %1$s_other
+            CREATE ROLLUP r AS SELECT count(*) FROM m; CREATE ROLLUP r AS SELECT count(*) FROM %1$s_moved.allowed | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
             CREATE INDEX same ON shipments (kg) | CREATE INDEX same ON m (area)
             CREATE INDEX allowed_kg ON shipments (kg) | ALTER TABLE %1$s_moved.allowed SET SCHEMA %1$s
             """)

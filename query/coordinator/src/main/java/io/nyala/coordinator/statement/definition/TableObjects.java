@@ -37,8 +37,8 @@ final class TableObjects {
     /** Throws if tableId has entered its schema with a rollup or index whose name is taken there. */
     static void checkNames(StatementContext context, int tableId) {
         MetadataSnapshot snapshot = context.getScope().getSnapshot();
-        // Not the rollups, since the cluster adds automatic ones at any time.
         verifyKey(context, DefinitionKey.ofChildObjects(ObjectKind.INDEX, tableId));
+        verifyKey(context, DefinitionKey.ofChildObjects(ObjectKind.ROLLUP, tableId));
         for (CatalogObject object : snapshot.getObjects().listChildren(tableId)) {
             if (object.kind() == ObjectKind.ROLLUP || object.kind() == ObjectKind.INDEX) {
                 TableMetadata table = getTable(snapshot, object);
