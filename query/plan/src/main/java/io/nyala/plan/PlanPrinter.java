@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class PlanPrinter {
     private static final String INDENT = "  ";
 
+    /** Deeper lines state their depth instead. The indentation of 4,000 set operations would take 300 MB. */
+    private static final int MAX_INDENTED_DEPTH = 200;
+
     /** Supplies estimates or measurements. An empty string adds nothing; any other is appended in parentheses. */
     public interface Annotations {
         Annotations NONE = new Annotations() {};
@@ -44,7 +47,7 @@ public final class PlanPrinter {
             printer.lines.add(appendAnnotation(formatFragment(fragment), annotations.describeFragment(fragment)));
             printer.nodeIndex = 0;
             printer.appendTree(
-                    fragment.root(), INDENT, node -> annotations.describeNode(fragment, printer.nodeIndex++, node));
+                    fragment.root(), 1, node -> annotations.describeNode(fragment, printer.nodeIndex++, node));
         }
         return printer.lines;
     }
@@ -52,7 +55,7 @@ public final class PlanPrinter {
     /** Formats a plan that has no fragments. */
     public static List<String> formatTree(PlanNode root) {
         PlanPrinter printer = new PlanPrinter();
-        printer.appendTree(root, "", _ -> "");
+        printer.appendTree(root, 0, _ -> "");
         return printer.lines;
     }
 
@@ -136,10 +139,13 @@ public final class PlanPrinter {
         };
     }
 
-    private void appendTree(PlanNode node, String indent, Function<PlanNode, String> annotator) {
+    private void appendTree(PlanNode node, int depth, Function<PlanNode, String> annotator) {
+        String indent = depth <= MAX_INDENTED_DEPTH
+                ? INDENT.repeat(depth)
+                : INDENT.repeat(MAX_INDENTED_DEPTH) + "[depth " + depth + "] ";
         lines.add(appendAnnotation(indent + formatNode(node), annotator.apply(node)));
         for (PlanNode input : node.getInputs()) {
-            appendTree(input, indent + INDENT, annotator);
+            appendTree(input, depth + 1, annotator);
         }
     }
 

@@ -244,6 +244,16 @@ final class Attempt {
                 .toList();
     }
 
+    /** Returns the time since workerName has answered a probe, or else since the start. */
+    long getAnswerAgeNanos(String workerName) {
+        return getElapsedNanos()
+                - nodes.stream()
+                        .filter(node -> node.worker.name().equals(workerName))
+                        .mapToLong(node -> node.answeredNanos)
+                        .findFirst()
+                        .orElse(0);
+    }
+
     /** Returns the workers from which this attempt has received anything. */
     List<String> listAnsweredNames() {
         return nodes.stream()
@@ -388,7 +398,7 @@ final class Attempt {
         return getElapsedNanos() - node.answeredNanos < MAX_ANSWER_AGE_NANOS;
     }
 
-    long getElapsedNanos() {
+    private long getElapsedNanos() {
         return runtime.getNanos() - startNanos;
     }
 

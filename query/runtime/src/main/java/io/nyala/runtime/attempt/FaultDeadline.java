@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * answered since is not part of that fault, and an attempt on such workers may run for any time. Confined to the query's event queue.
  */
 final class FaultDeadline {
-    /** With PROBE_WAIT_NANOS, this stays below the 15 s of promise P4. */
-    private static final long TIMEOUT_NANOS = 13_600_000_000L;
+    /** With PROBE_WAIT_NANOS, this leaves 1.5 s of the 15 s of promise P4 for planning, and for late timers on a busy machine. */
+    private static final long TIMEOUT_NANOS = 12_500_000_000L;
 
     private static final long PROBE_WAIT_NANOS = 1_000_000_000;
 
-    /** How long before its detection a fault may have begun: the transport's silence timeout. */
-    private static final long MAX_DETECTION_NANOS = 7_000_000_000L;
+    /** A fault began after the worker's last answer, and at most the transport's silence timeout and a tick before its detection. */
+    private static final long MAX_DETECTION_NANOS = 8_000_000_000L;
 
     private final Set<String> answeredNames = new HashSet<>();
     private @Nullable NyalaException cause;
@@ -33,7 +33,8 @@ final class FaultDeadline {
         recordAnswers(List.of(attempt));
         if (cause == null || answeredNames.contains(faultyName)) {
             cause = error;
-            deadlineNanos = nowNanos - Math.min(attempt.getElapsedNanos(), MAX_DETECTION_NANOS) + TIMEOUT_NANOS;
+            deadlineNanos =
+                    nowNanos - Math.min(attempt.getAnswerAgeNanos(faultyName), MAX_DETECTION_NANOS) + TIMEOUT_NANOS;
             answeredNames.clear();
         }
         return nowNanos - deadlineNanos >= 0;

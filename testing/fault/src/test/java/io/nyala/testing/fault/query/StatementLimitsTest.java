@@ -117,6 +117,20 @@ class StatementLimitsTest {
         assertThat(cluster.executeSql(0, sql)).containsExactly(List.of("10"));
     }
 
+    /** The query history prints the plan of a slow statement in the same way. */
+    @Test
+    void textOfADeepPlanGrowsInProportionToItsNodes() throws SQLException {
+        List<List<String>> lines = cluster.executeSql(
+                0, "EXPLAIN " + joinParts(1000, " INTERSECT ", index -> "SELECT id FROM d WHERE id > -" + index));
+
+        assertThat(lines).hasSizeGreaterThan(1000);
+        assertThat(lines.stream()
+                        .mapToInt(line -> line.getFirst().length())
+                        .max()
+                        .orElseThrow())
+                .isLessThan(1000);
+    }
+
     /** Each worker compiles the chain three times at once. */
     @Test
     void longChainsOfOuterJoinsFitTheHeap() throws SQLException {
