@@ -24,8 +24,8 @@ The second and third were leads of the same tester, and were reproduced in the s
 
 A bulk commit that has queued probes before it is sent, because a refusal would send it to the end of the queue. Sessions inside a worker never give up, so nothing waits for them.
 
-**What stays.** The windows in docs/clients.md. A transaction passes the barrier only at its first write.
+**What stays.** The windows in docs/clients.md. A `READ COMMITTED` transaction passes the barrier again at a later write, but at most once a second, so that a batch of statements does not pay a round trip each.
 
-**Tests.** `WriteBarrierSimulationTest.barrierCoversAnUnstableCommitWhoseClientMayHaveDisconnected`, and in `OvertakenCommitSimulationTest` the cases `delayedCommitFollowsABarrierOnlyIfItsClientIsConnected` and `ownAppendDoesNotHideTheLaterWriteOfAnotherSession`. All three failed before the fix.
+**Tests.** `WriteBarrierSimulationTest.barrierCoversAnUnstableCommitWhoseClientMayHaveDisconnected`, and in `OvertakenCommitSimulationTest` the cases `delayedCommitFollowsABarrierOnlyIfItsClientIsConnected` and `ownAppendDoesNotHideTheLaterWriteOfAnotherSession`. All three failed before the fix, and so did `SessionVisibilityTest.laterWriteOfAnOpenTransactionPassesTheBarrierAgain`.
 
 **Cost.** A write can wait for one concurrent commit before it starts. A commit that needs over 0.1 s to reach the log beside other writers pays one probe of 20 ms. One optional field, which is not logged; the fix applies once the catalog is upgraded.

@@ -8,7 +8,7 @@
 
 **Fix.** A write of rows has its lease of 1 s for barriers too. After a probe, a commit may take twice its delay so far, so that a slow cluster refuses it once. Concurrent probes share one reading of the tables (`TcpSocketTable`).
 
-**Test.** `OvertakenCommitSimulationTest.continuousBarriersCauseOneProbeOfADelayedCommit`. The sharing has no test of its own.
+**Test.** `OvertakenCommitSimulationTest.continuousBarriersCauseOneProbeOfADelayedCommit`, which fails without the longer time after a probe. The sharing has no test of its own.
 The tester's script then made 2,886 commits without a failure, at a load average of 134 on 32 shared cores. Release 0.5 made 1,049 in the next run, at 220 and with failures, so the two do not compare.
 
 **Cost.** The windows in docs/clients.md are wider than in the first version of that fix.

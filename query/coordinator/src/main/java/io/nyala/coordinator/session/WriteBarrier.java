@@ -11,6 +11,7 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.QualifiedName;
+import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -23,7 +24,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the first write of a transaction read the outcome of every commit that ended with 40003, or whose client disconnected, before. The fence omits such
+ * Makes the writes of a transaction read the outcome of every commit that ended with 40003, or whose client disconnected, before. The fence omits such
  * a commit until it is stable, and the write would then follow it in the log without having seen it.
  * A REPEATABLE READ transaction that begins with a read must not wait for the catalog. It asks in the background, and its first
  * write fails if the snapshot lacks such a commit. Confined to the session's thread.
@@ -32,9 +33,13 @@ final class WriteBarrier {
     /** Limits the retries that reads cause during an outage. After it, the first write asks again. */
     private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(1);
 
+    /** Under READ COMMITTED, a write passes the barrier again if its transaction last did so this long ago. */
+    static final Duration VALIDITY = Duration.ofSeconds(1);
+
     private WeakReference<Transaction> lastTransaction = new WeakReference<>(null);
     private @Nullable CompletableFuture<Long> overdueVersion;
     private boolean isPassed;
+    private long passedNanos;
 
     /** Call before the statement requests its snapshot. */
     void passIfNeeded(Session session, @Nullable PreparedStatement prepared, boolean isDescribing) {
@@ -45,10 +50,10 @@ final class WriteBarrier {
             isPassed = false;
         }
         SessionSettings settings = session.getSettings();
-        if (isPassed || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+        ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
+        if ((isPassed && !needsRenewal(transaction, parsed)) || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
             return;
         }
-        ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
         boolean pinsSnapshot = transaction.getPinnedSnapshot() == null
                 && settings.getValue(Setting.TRANSACTION_ISOLATION).equals("repeatable read");
         if (parsed != null && (pinsSnapshot || !isDescribing) && isPermanentWrite(parsed.statement(), session)) {
@@ -76,6 +81,16 @@ final class WriteBarrier {
         session.getFence().recordVersion(version);
         session.getFence().discardPoll();
         isPassed = true;
+        passedNanos = System.nanoTime();
+    }
+
+    /** A pinned snapshot cannot advance, and a buffered INSERT reads nothing and needs no catalog before its commit. */
+    private boolean needsRenewal(Transaction transaction, @Nullable ParsedStatement parsed) {
+        return System.nanoTime() - passedNanos >= VALIDITY.toNanos()
+                && transaction.getPinnedSnapshot() == null
+                && parsed != null
+                && !(parsed.statement() instanceof Statement.Insert insert
+                        && insert.source().body() instanceof Query.ValuesList);
     }
 
     /** COPY reads nothing, CALL must work while witnesses are lost, and the statement that EXECUTE names passes the barrier itself. */

@@ -157,6 +157,18 @@ class SessionVisibilityTest {
         assertThat(requestedVersions).containsExactly(7L);
     }
 
+    /** Its client may have abandoned a commit on another connection meanwhile. */
+    @Test
+    void laterWriteOfAnOpenTransactionPassesTheBarrierAgain() throws InterruptedException {
+        runScript("BEGIN; DROP TABLE IF EXISTS t");
+        overdueVersion = 7;
+        Thread.sleep(WriteBarrier.VALIDITY);
+
+        runScript("DROP TABLE IF EXISTS t");
+
+        assertThat(requestedVersions).last().isEqualTo(7L);
+    }
+
     /** Under REPEATABLE READ the description takes the snapshot on which the write later runs. */
     @ParameterizedTest
     @CsvSource({"REPEATABLE READ, 7", "READ COMMITTED, 0"})
