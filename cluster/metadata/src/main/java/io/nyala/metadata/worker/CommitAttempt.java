@@ -84,6 +84,9 @@ final class CommitAttempt {
     private long connectedNanos;
     private long probeLeaseNanos;
 
+    /** What the next probe adds to verifiedNanos. Under overload every copy is late, and would be refused for a barrier again. */
+    private long barrierLeaseNanos = Duration.ofSeconds(1).toNanos();
+
     /** The time from which the commit counts as delayed, once SEND_NANOS have passed. */
     private long verifiedNanos;
 
@@ -323,10 +326,8 @@ final class CommitAttempt {
                 .whenCompleteAsync(
                         (_, error) -> {
                             if (error == null) {
-                                // Under overload every copy is as late as the last, and would be refused for a barrier
-                                // again.
-                                long nowNanos = controlLoop.getNanos();
-                                verifiedNanos = nowNanos + 2 * (nowNanos - startNanos - queuedNanos);
+                                verifiedNanos = controlLoop.getNanos() + barrierLeaseNanos;
+                                barrierLeaseNanos *= 2;
                                 hasQueued = false;
                                 connectedNanos = probeStartNanos + probeLeaseNanos;
                                 probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);

@@ -393,7 +393,8 @@ public final class TransactionLabels {
         return ContentDigest.computeDigest(0, statement.changes, this::formatName);
     }
 
-    private Set<Integer> findRewrittenIds() {
+    /** Returns the targets of the statements that change rows, also if those have found none. */
+    public Set<Integer> findRewrittenIds() {
         return streamStatements()
                 .filter(statement -> statement.kind == Kind.ROW_CHANGE)
                 .map(statement -> statement.rowTableId)

@@ -31,11 +31,16 @@ public final class CommitClients {
         this.cancellationCheck = cancellationCheck;
     }
 
-    /** Throws if the request was delayed and its client has disconnected. */
-    CommitClient createClient(List<Change> changes, MetadataSnapshot snapshot) {
+    /**
+     * Throws if the request was delayed and its client has disconnected.
+     *
+     * @param rewrittenTableIds also has the tables in which a row change has found no row, and so has no change
+     */
+    CommitClient createClient(List<Change> changes, Set<Integer> rewrittenTableIds, MetadataSnapshot snapshot) {
         channel.verifyAfterDelay();
         Set<Long> sharedKeys = new HashSet<>();
         Set<Long> exclusiveKeys = new HashSet<>();
+        rewrittenTableIds.forEach(tableId -> exclusiveKeys.add(getContentKey(tableId)));
         for (Change change : changes) {
             int targetId = ChangeTargets.getObjectId(change);
             findNewSchemaId(change).ifPresent(schemaId -> sharedKeys.add(getContentKey(schemaId)));

@@ -111,7 +111,8 @@ public record Committer(
                     .withHint("Nothing was changed. Set them once, before the transaction's first write.");
         }
         writes.checkLocksNotExpired();
-        CommitClient client = clients.createClient(changes, metadata.getSnapshot());
+        CommitClient client =
+                clients.createClient(changes, transaction.getLabels().findRewrittenIds(), metadata.getSnapshot());
         // From here on the catalog decides about the writes.
         CommitResult result = catalogCalls.commitChanges(
                 request, writes.removeWrites(_ -> true), settings.isEnabled(Setting.SYNC_MODE), client);
