@@ -6,9 +6,9 @@
 
 **Cause.** Every commit that took 0.1 s was refused for some other write's barrier, and so was its next copy. Each probe read the kernel's tables of sockets by itself, which delayed the commits further.
 
-**Fix.** A write of rows has its lease of 1 s for barriers too. After a probe, a commit may take twice its delay so far, so that a slow cluster refuses it once. Concurrent probes share one reading of the tables (`TcpSocketTable`).
+**Fix.** A write of rows has its lease of 1 s for barriers too. After a probe, a commit may take 1 s, and twice as long after each further one; see [commit-936](commit-936-second-delay-of-probed-commit.md). Concurrent probes share one reading of the tables (`TcpSocketTable`).
 
-**Test.** `OvertakenCommitSimulationTest.continuousBarriersCauseOneProbeOfADelayedCommit`, which fails without the longer time after a probe. The sharing has no test of its own.
-The tester's script then made 2,886 commits without a failure, at a load average of 134 on 32 shared cores. Release 0.5 made 1,049 in the next run, at 220 and with failures, so the two do not compare.
+**Test.** `OvertakenCommitSimulationTest.continuousBarriersCauseOneProbeOfADelayedCommit`, which failed without a longer time after a probe. The sharing has no test of its own.
+With the fix of commit-936, the tester's script made 6,168 commits without a failure, the slowest in 3.9 s, at a load average of 91 on 32 shared cores. The tester had measured 5,676 for release 0.5 at 64.
 
 **Cost.** The windows in docs/clients.md are wider than in the first version of that fix.

@@ -29,6 +29,7 @@ class OvertakenCommitSimulationTest {
     private final MetadataCluster cluster = new MetadataCluster(1, 3, 3, FenceRule.ALL);
     private int nextSchemaId = MetadataSnapshot.FIRST_OBJECT_ID;
     private int probeCount;
+    private boolean haveClientsDisconnected;
 
     /** If 0, each commit has a session of its own. */
     private long fixedSessionId;
@@ -108,12 +109,12 @@ class OvertakenCommitSimulationTest {
         assertThat(probeCount).isZero();
     }
 
-    /** Every message of a commit takes 2 s, as under overload. */
+    /** Every message of a commit takes 0.5 s, as under overload. */
     @Test
     void continuousBarriersCauseOneProbeOfADelayedCommit() {
         cluster.simulator.runFor(Duration.ofSeconds(2));
         cluster.network.setMessageDelays(
-                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofSeconds(2) : Duration.ZERO);
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? Duration.ofMillis(500) : Duration.ZERO);
         CompletableFuture<?> commit = new CompletableFuture<>();
         for (int step = 0; step < 200; step++) {
             cluster.getService("worker-1").waitForOverdueCommits(MetadataService.TIMEOUT);
@@ -125,6 +126,28 @@ class OvertakenCommitSimulationTest {
 
         assertThat(commit).isCompleted();
         assertThat(probeCount).isOne();
+    }
+
+    /** The first copy is refused at second 4, and the second copy reaches the leader at second 6. */
+    @Test
+    void commitThatIsDelayedAgainFollowsABarrierOnlyIfItsClientIsConnected() {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        delayCommits(Duration.ofSeconds(2));
+        CompletableFuture<?> commit = submitCommit("worker-0", false, true, cluster.simulator.getNanos());
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        passBarrier();
+        delayCommits(Duration.ofSeconds(2));
+        cluster.simulator.runFor(Duration.ofMillis(4200));
+        assertThat(probeCount).isOne();
+        assertThat(commit).isNotDone();
+
+        haveClientsDisconnected = true;
+        passBarrier();
+        cluster.simulator.runFor(MetadataService.TIMEOUT);
+
+        assertThat(commit.state())
+                .as("the commit whose client disconnected after its probe")
+                .isEqualTo(Future.State.FAILED);
     }
 
     /** On the leader's clock the commit is within its deadline and its lease when it arrives. */
@@ -181,6 +204,19 @@ class OvertakenCommitSimulationTest {
         assertThat(removal).isCompletedExceptionally();
     }
 
+    private void delayCommits(Duration delay) {
+        cluster.network.setMessageDelays(
+                (messageType, _) -> messageType == MetadataMessages.COMMIT ? delay : Duration.ZERO);
+    }
+
+    /** Ends the delay of further commits, and takes 200 ms. */
+    private void passBarrier() {
+        delayCommits(Duration.ZERO);
+        CompletableFuture<?> barrier = cluster.getService("worker-1").waitForOverdueCommits(MetadataService.TIMEOUT);
+        cluster.simulator.runFor(Duration.ofMillis(200));
+        assertThat(barrier).isCompleted();
+    }
+
     private CompletableFuture<?> overtakeCommit(
             boolean isExclusive, boolean isLaterExclusive, boolean isConnected, boolean restartsLeader) {
         cluster.simulator.runFor(Duration.ofSeconds(2));
@@ -221,7 +257,7 @@ class OvertakenCommitSimulationTest {
         probeCount++;
         CompletableFuture<Boolean> probe = new CompletableFuture<>();
         cluster.simulator.schedule(PROBE_DURATION, () -> probe.complete(true));
-        return isConnected
+        return isConnected && !haveClientsDisconnected
                 ? probe
                 : CompletableFuture.failedFuture(
                         new NyalaException(SqlState.CONNECTION_FAILURE, "the client has disconnected"));
