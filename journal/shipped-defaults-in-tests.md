@@ -22,3 +22,8 @@ once more with a load every 4 s. That showed one more count, and a real gap in t
 a dropped table with a policy, and external tables and schemas. An archive cannot hold an external table's absolute location, so the test reads the recorded files and then moves the Parquet table.
 
 **`DividedFileFaultTest`** imports a file of eight row groups, and asserts that it is scanned in several parts, without a disabled optimizer rule.
+
+**`SeveralDisksTest`** made its large upload by repeating one Parquet file, which [lake-825](bugs/lake-825-copy-of-concatenated-parquet-drops-rows.md) now refuses. It uploads one file of that size, and checks all of its rows.
+
+**Review.** A model tester that wrote none of these changes read them, except that of `SeveralDisksTest`. It found them as strict as before, but for one login of `SingleSignOnTest`, which now checks the reason in the audit log.
+It noted that no fault test checks the replicas of the logs themselves.

@@ -161,15 +161,12 @@ class SeveralDisksTest {
                 CopyManager copyManager = session.unwrap(PGConnection.class).getCopyAPI();
                 ByteArrayOutputStream content = new ByteArrayOutputStream();
                 copyManager.copyOut(
-                        "COPY (SELECT md5(id::text) AS hash FROM generate_series(1, 100000) id) TO STDOUT (FORMAT parquet)",
+                        "COPY (SELECT md5(id::text) AS hash FROM generate_series(1, 2500000) id) TO STDOUT (FORMAT parquet)",
                         content);
                 CopyIn upload = copyManager.copyIn("COPY hashes FROM STDIN (FORMAT parquet)");
-                // Beyond SPOOL_BYTES the file is not kept for a retry. The last footer describes the first copy.
-                for (long byteCount = 0;
-                        byteCount <= CopyReader.SPOOL_BYTES + content.size();
-                        byteCount += content.size()) {
-                    upload.writeToCopy(content.toByteArray(), 0, content.size());
-                }
+                // Beyond SPOOL_BYTES the file is not kept for a retry.
+                assertThat((long) content.size()).isGreaterThan(CopyReader.SPOOL_BYTES + (4 << 20));
+                upload.writeToCopy(content.toByteArray(), 0, content.size());
                 upload.flushCopy();
 
                 waitUntil("the received bytes are lost", () -> truncateOpenTemporaryFile(pid));
@@ -178,7 +175,7 @@ class SeveralDisksTest {
                         .as("the upload whose disk has failed")
                         .doesNotThrowAnyException();
                 assertThat(LocalCluster.executeSql(session, "SELECT count(DISTINCT hash) FROM hashes"))
-                        .containsExactly(List.of("100000"));
+                        .containsExactly(List.of("2500000"));
             }
         }
     }
