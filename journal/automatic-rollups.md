@@ -17,4 +17,4 @@ The scheduler and admission treat such a scan as uncovered, since it may be.
 A profile had 1.6% in deriving the proposal and 1.7% in sending it as a request. It has since become a one-way message.
 Below 4 million rows, a statement now proposes with a probability of its rows over that number, and its processor time counts inversely. The same kind of query then cost 2.4, 2.8, 0.9 and 1.6% more, in four series of about 1,200 pairs that alternated every 20 queries.
 
-**Not done.** Shapes with equal keys and different measures are not merged. A rollup whose entries all exceed the size limit stays while it is matched.
+**Not done.** Shapes with equal keys and different measures are not merged. A rollup whose entries exceed the size limit at first stayed while it was matched; see [rollup-706](bugs/rollup-706-slow-grouped-count-distinct.md).

@@ -14,6 +14,9 @@ a write follows, and they fail again or are cut off. The paused worker has the s
 **An attempt that was undone.** A pause of at most a minute that began during an outage of the catalog counted only for 2 s. The script then passed with two and three workers. A model tester of the fix produced run B
 in 27 and 44 s, and read a stale row. A second pause of 2.3 s used up the 2 s, which gave a stale row even with all nodes reachable. Waiting for failed connections instead of a time would have fixed only the second case.
 
+**A second attempt that was undone.** A model tester proposed to end the wait once the round's reads of the catalog and of the silent workers have failed. Run A then read. Three of the four cases of `PauseSimulationTest`
+read a version without an acknowledged row, one of them with no partition left, because the other nodes had failed after the write. That would trade an error for a wrong answer.
+
 | Other option | Why not |
 |---|---|
 | Accept `--powered-off` only after the leader has served for longer than the tolerated pause | It would be exact, but delays every such recovery by that time, and longer pauses remain |

@@ -8,6 +8,8 @@
 
 **Fix.** A system log has no link, the figures of Replication have their time, a missing record is polled, the header is cleared at logout and filled again, withheld figures are dashes, and typing updates the links.
 
+**Not changed.** The warning of missing figures did not show in 16 joins on four workers, read a second after each ended. By the code it appears with all nodes drawn after a backup scan, where it is true, or if the page is opened before a node's last report arrives.
+
 **Test.** Five cases of `web-page.test.js`, in Chromium.
 
 **Cost.** None.

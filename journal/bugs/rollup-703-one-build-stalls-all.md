@@ -16,7 +16,7 @@
 
 A limit alone would still have delayed the other rollups for 50 s per file of 4 million rows. Builds without permits would have had no bound after an upgrade, when all rollups are built at once.
 
-**Test.** `RollupBuildTest.buildOfAHugeJoinEndsAndDelaysNoOtherObject`, whose class did not end within four minutes before the fix, and `RollupProposalTest.proposesNoJoinThatMultipliesRows`, which failed.
+**Test.** `RollupBuildTest.buildOfAHugeJoinEndsAndDelaysNoOtherObject`, whose class, in an earlier form, did not end within four minutes before the fix, and `RollupProposalTest.proposesNoJoinThatMultipliesRows`, which failed.
 
 The original script no longer gets its automatic rollup, so only the test, which declares one, reaches the limit.
 

@@ -15,4 +15,4 @@
 
 **Test.** `RollupEquivalenceTest` runs each registered aggregate on failing values in filtered, joined and hidden rows, over covered, uncovered and empty entries of a native and an external table. It failed before the fix.
 
-**Cost.** A failing query that matches a rollup runs twice, and so does one with an overflow in an excluded row. No freight query loses its rollup by this rule.
+**Cost.** A failing query that matches a rollup runs twice, and so does one with an overflow in an excluded row. By their definitions, all six rollups of the freight mix still match: they have keys, and no policy or `DISTINCT`. The benchmark was not run again.
