@@ -6,8 +6,8 @@
 
 **Cause.** An equal id with another name was taken for a rename, but each cluster issues the same ids.
 
-**Fix.** A rename also needs an unchanged partition, or the same server address, whose digest each snapshot records as `nyala.source-address`. SQL shows no id of the cluster.
+**Fix.** A rename also needs an unchanged partition, or the same lowest address of a worker, whose digest each snapshot records as `nyala.source-address`. SQL shows no id of the cluster.
 
 **Test.** `IcebergExportTest.recreatedClusterWithEqualFileIdsIsExportedAgain` and `exportOfAnotherTableIsNotReplaced`.
 
-**Cost.** An export through another address is refused after a rename and a change of every partition. A table of the same name in another cluster still replaces the export, as a restored one must.
+**Cost.** An export is refused after a rename, a change of every partition and a change of that address. A table of the same name in another cluster still replaces the export, as a restored one must.

@@ -1,6 +1,5 @@
 package io.nyala.external.iceberg;
 
-import com.google.protobuf.ByteString;
 import io.nyala.common.ThreadPools;
 import io.nyala.external.cache.ExternalFiles;
 import io.nyala.external.store.ObjectInfo;
@@ -8,12 +7,10 @@ import io.nyala.external.store.ObjectUrl;
 import io.nyala.external.table.AddedFile;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.external.table.RefreshContext;
-import io.nyala.external.table.RefreshState;
 import io.nyala.external.table.SourceStatistics;
 import io.nyala.external.table.TableSource;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.bounds.BoundColumns;
-import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
@@ -76,50 +73,6 @@ public final class IcebergSource implements TableSource {
     private static final int MANIFEST_THREAD_COUNT = 4;
 
     private static final int TASKS_PER_ROUND = 4096;
-    private static final int MAX_FORMER_UUID_COUNT = 100;
-
-    /**
-     * @param inputDigest identifies the metadata and the options from which the table's entries were derived
-     * @param formerUuids those of the Iceberg tables that the table has read before, oldest first
-     */
-    private record State(
-            String tableUuid,
-            long inputDigest,
-            int lastFieldId,
-            Map<Integer, Integer> columnIdsByFieldId,
-            int derivationVersion,
-            List<String> formerUuids) {
-        static State readState(@Nullable TableMetadata table) {
-            BinaryReader reader = new BinaryReader(
-                    table == null
-                            ? ByteString.EMPTY
-                            : RefreshState.readState(table).sourceState());
-            return reader.isAtEnd()
-                    ? new State("", 0, 0, Map.of(), DERIVATION_VERSION, List.of())
-                    : new State(
-                            reader.readString(),
-                            reader.readLong(),
-                            reader.readInt(),
-                            reader.readMap(reader::readInt, reader::readInt),
-                            reader.isAtEnd() ? 0 : reader.readInt(),
-                            reader.isAtEnd() ? List.of() : reader.readList(reader::readString));
-        }
-
-        ByteString encodeState() {
-            return new BinaryWriter()
-                    .writeFields(
-                            tableUuid, inputDigest, lastFieldId, columnIdsByFieldId, derivationVersion, formerUuids)
-                    .toBytes();
-        }
-
-        /** Returns formerUuids for a refresh that reads the table with newUuid. */
-        List<String> listFormerUuids(String newUuid) {
-            List<String> uuids = Stream.concat(formerUuids.stream(), Stream.of(tableUuid))
-                    .filter(uuid -> !uuid.isEmpty() && !uuid.equals(newUuid))
-                    .toList();
-            return uuids.subList(Math.max(0, uuids.size() - MAX_FORMER_UUID_COUNT), uuids.size());
-        }
-    }
 
     /** An ExternalSource without the version, which only the store knows. */
     private record EntryKey(String url, long sizeBytes, long revision, Map<Integer, Object> defaultsByColumnId) {}
@@ -157,28 +110,28 @@ public final class IcebergSource implements TableSource {
 
     /** Whether table reads, or has read, the Iceberg table that other reads. */
     public static boolean hasReadSourceOf(TableMetadata table, TableMetadata other) {
-        State state = State.readState(table);
-        String uuid = State.readState(other).tableUuid;
-        return state.tableUuid.equals(uuid) || state.formerUuids.contains(uuid);
+        IcebergState state = IcebergState.readState(table);
+        String uuid = IcebergState.readState(other).tableUuid();
+        return state.tableUuid().equals(uuid) || state.formerUuids().contains(uuid);
     }
 
     /** A column whose new type is no widening is replaced. If the Iceberg table itself was replaced, columns correspond by name. */
     @Override
     public Shape describeShape(@Nullable TableMetadata table) {
-        State state = State.readState(table);
+        IcebergState state = IcebergState.readState(table);
         ColumnCoverage coverage = ColumnCoverage.parseOption(
                 definition.getText(ExternalDefinition.EXCLUDE_COLUMNS), context.warningSink());
-        boolean isSameTable = state.tableUuid.equals(getUuid());
+        boolean isSameTable = state.tableUuid().equals(getUuid());
         List<Types.NestedField> fields = new ExcludedIcebergFields(metadata, coverage)
                 .selectColumns(
                         table == null ? List.of() : table.getColumns(),
                         field -> table == null
                                 || (isSameTable
-                                        ? state.columnIdsByFieldId.containsKey(field.fieldId())
+                                        ? state.hasColumn(field.fieldId())
                                         : ColumnMatcher.matchNames(List.of(field.name()), table.getColumns())
                                                         .size()
                                                 == 1),
-                        field -> isSameTable && field.fieldId() <= state.lastFieldId);
+                        field -> isSameTable && state.hasOmitted(field.fieldId()));
         List<String> names = ColumnMatcher.chooseColumnNames(
                 fields.stream().map(Types.NestedField::name).toList());
         int nextColumnId = table == null ? 1 : table.getNextColumnId();
@@ -194,7 +147,7 @@ public final class IcebergSource implements TableSource {
             Optional<Column> existing = table == null
                     ? Optional.empty()
                     : isSameTable
-                            ? table.findColumn(state.columnIdsByFieldId.getOrDefault(field.fieldId(), 0))
+                            ? table.findColumn(state.columnIdsByFieldId().getOrDefault(field.fieldId(), 0))
                             : table.findColumn(name);
             int columnId = existing.isPresent()
                             && TypeWidening.isWidening(existing.get().type(), type)
@@ -204,7 +157,7 @@ public final class IcebergSource implements TableSource {
             fieldsByColumnId.put(columnId, field);
             if (table != null
                     && columnId >= table.getNextColumnId()
-                    && (field.fieldId() <= state.lastFieldId || !isSameTable)) {
+                    && (field.fieldId() <= state.lastFieldId() || !isSameTable)) {
                 replacedColumnIds.add(columnId);
             }
         }
@@ -214,35 +167,38 @@ public final class IcebergSource implements TableSource {
     @Override
     public Difference compareFiles(TableMetadata table, SourceStatistics statistics) {
         Map<Integer, Integer> columnIdsByFieldId = new HashMap<>();
+        metadata.schema()
+                .columns()
+                .forEach(field -> columnIdsByFieldId.put(field.fieldId(), IcebergState.OMITTED_COLUMN_ID));
         fieldsByColumnId.forEach((columnId, field) -> columnIdsByFieldId.put(field.fieldId(), columnId));
 
         String snapshot = metadata.currentSnapshot() == null
                 ? ""
                 : metadata.currentSnapshot().snapshotId()
                         + metadata.currentSnapshot().manifestListLocation();
-        State state = new State(
+        IcebergState state = new IcebergState(
                 getUuid(),
                 computeDigest(
                         List.of(snapshot, metadata.currentSchemaId(), createMapping(PartitionSpec.unpartitioned()))),
                 metadata.lastColumnId(),
                 columnIdsByFieldId,
                 DERIVATION_VERSION,
-                State.readState(table).listFormerUuids(getUuid()));
+                IcebergState.readState(table).listFormerUuids(getUuid()));
         Set<Long> changedIds = ConcurrentHashMap.newKeySet();
         if (verifiesVersions) {
             addChangedFileIds(table, changedIds);
         }
-        if (State.readState(table).derivationVersion != DERIVATION_VERSION) {
+        if (IcebergState.readState(table).derivationVersion() != DERIVATION_VERSION) {
             addOutdatedFileIds(table, statistics, changedIds);
         }
-        if (changedIds.isEmpty() && state.equals(State.readState(table))) {
+        if (changedIds.isEmpty() && state.equals(IcebergState.readState(table))) {
             return new Difference(List.of(), List.of(), state.encodeState());
         }
         List<Integer> boundColumnIds = BoundColumns.chooseColumnIds(
                 table,
                 streamLayoutFieldIds()
                         .map(columnIdsByFieldId::get)
-                        .filter(Objects::nonNull)
+                        .filter(fieldsByColumnId::containsKey)
                         .toList());
         Map<EntryKey, Deque<DataFile>> unmatchedFiles = table.streamFiles()
                 .filter(file -> !changedIds.contains(file.fileId()))

@@ -73,7 +73,9 @@ final class IcebergExporter {
         Path schemaPath = writer.createPath("schema");
         files.addFile(schemaPath, table.formatQuery(expressions.stream(), List.of()) + " LIMIT 0");
         String exportedId = writer.getState().split(",", -1)[0];
-        String address = connection.getMetaData().getURL().replaceFirst("\\?.*", "");
+        String address =
+                String.valueOf(queryMap("SELECT '', min(address) FROM system.nodes WHERE lifecycle <> 'removed'")
+                        .get(""));
         IcebergWriter.Source source = new IcebergWriter.Source(
                 name.getKey() + "." + name.getValue(),
                 UUID.nameUUIDFromBytes(address.getBytes(StandardCharsets.UTF_8)).toString());
@@ -105,7 +107,7 @@ final class IcebergExporter {
 
     /**
      * Throws unless the table has the exported one's name, or is that table after a rename. Another cluster issues the same ids, so
-     * a rename also needs the same address, or an unchanged partition. Release 0.5 recorded no name.
+     * a rename also needs the same lowest address of a worker, or an unchanged partition. Release 0.5 recorded no name.
      */
     private void checkSameSource(String exportedId, String tableId, IcebergWriter.Source source) {
         if (exportedId.equals(tableId)

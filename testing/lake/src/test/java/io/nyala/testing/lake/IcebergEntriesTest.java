@@ -25,6 +25,7 @@ import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.mapping.MappingUtil;
@@ -95,6 +96,18 @@ class IcebergEntriesTest extends IcebergTestBase {
                         "SELECT {'dock': 7} AS origin",
                         "FIELD_IDS {origin: {__duckdb_field_id: 1, dock: 2}}"));
         assertFails("REFRESH TABLE t", "0A000").hasMessageContaining("\"origin.region\"");
+    }
+
+    @Test
+    void columnThatReturnsIsShownBesideAnExcludedOne() throws Exception {
+        Table table = createTable("t", SCHEMA, PartitionSpec.unpartitioned(), 2);
+        appendRow(table, 1, "secret", "north");
+        String firstLocation = TableUtil.metadataFileLocation(table);
+        table.updateSchema().deleteColumn("region").commit();
+        execute("CREATE EXTERNAL TABLE t STORED AS ICEBERG LOCATION '" + TableUtil.metadataFileLocation(table)
+                + "' WITH (exclude_columns = 'code')");
+        execute("ALTER EXTERNAL TABLE t SET LOCATION '" + firstLocation + "'");
+        assertThat(queryRows("TABLE t")).containsExactly("1|north");
     }
 
     @Test

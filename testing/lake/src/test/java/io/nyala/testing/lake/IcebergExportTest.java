@@ -10,7 +10,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -100,19 +99,22 @@ class IcebergExportTest extends LakeTestBase {
 
     @Test
     void recreatedClusterWithEqualFileIdsIsExportedAgain() throws Exception {
-        for (String code : List.of("a", "b")) {
-            try (LocalCluster source = LocalCluster.start(root.resolve(code), 1, 1, 512L << 20, Map.of());
-                    Connection session = source.openConnection(0)) {
-                LocalCluster.executeSql(session, "CREATE TABLE t AS SELECT '" + code + "' AS code");
-                if (code.equals("b")) {
-                    LocalCluster.executeSql(session, "ALTER TABLE t RENAME TO other");
-                    assertThat(runExport(source.getSqlUrl(0).replace("127.0.0.1", "localhost"), "other", 1))
-                            .contains("holds the export of table public.t");
-                    LocalCluster.executeSql(session, "ALTER TABLE other RENAME TO t");
-                }
-                runExport(source.getSqlUrl(0), "t", 0);
-            }
-            assertThat(IcebergTables.readRows(loadTable())).containsExactly(code);
+        try (LocalCluster first = LocalCluster.start(root.resolve("a"), 2, 1, 512L << 20, Map.of());
+                LocalCluster second = LocalCluster.start(root.resolve("b"), 1, 1, 512L << 20, Map.of())) {
+            first.executeSql(0, "CREATE TABLE t AS SELECT 'a' AS code");
+            runExport(first.getSqlUrl(0), "t", 0);
+            assertThat(IcebergTables.readRows(loadTable())).containsExactly("a");
+
+            second.executeSql(0, "CREATE TABLE other AS SELECT 'b' AS code");
+            assertThat(runExport(second.getSqlUrl(0), "other", 1)).contains("holds the export of table public.t");
+            second.executeSql(0, "ALTER TABLE other RENAME TO t");
+            runExport(second.getSqlUrl(0), "t", 0);
+            assertThat(IcebergTables.readRows(loadTable())).containsExactly("b");
+
+            runExport(first.getSqlUrl(0), "t", 0);
+            first.executeSql(1, "ALTER TABLE t RENAME TO renamed; UPDATE renamed SET code = 'c'");
+            runExport(first.getSqlUrl(1), "renamed", 0);
+            assertThat(IcebergTables.readRows(loadTable())).containsExactly("c");
         }
     }
 
