@@ -8,6 +8,6 @@
 
 **Fix.** A marker that matches no key is removed. An expression that has no other value in a group may match the body of a key. A constant body gets one only if a key calls that function; without that exception, `GROUPING SETS (two(), other_two())` had one key.
 
-**Limit.** `SELECT DISTINCT first(a, b) ... ORDER BY a` is refused, as in PostgreSQL, although 0.5 took it.
+[answer-950](answer-950-call-marker-refuses-distinct.md) has the remaining cases.
 
 **Test.** `statement/functions.slt`.

@@ -91,7 +91,7 @@ public final class SqlFunctionBinder {
         boolean mayEqualKey = usedColumns.isEmpty()
                 ? scope.calls().getWrittenExpressions().isKeyFunction(name)
                 : scope.hasGroupingSets();
-        return unusedArguments.isEmpty() && !mayEqualKey
+        return (unusedArguments.isEmpty() && !mayEqualKey) || !scope.calls().tryAddCallMarker()
                 ? body
                 : CallMarkers.addMarker(functionId, unusedArguments, body);
     }

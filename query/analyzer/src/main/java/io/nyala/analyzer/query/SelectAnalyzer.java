@@ -19,6 +19,7 @@ import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.Placeholders;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.Scope;
+import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -62,6 +63,23 @@ final class SelectAnalyzer {
 
     static QueryPlan analyzeClauses(Scope outerScope, FromItem from, SelectBlock select, Query query) {
         Scope scope = outerScope.createChild(from.namespace(), Clause.SELECT);
+        scope.calls().allowCallMarkers();
+        try {
+            return planClauses(outerScope, scope, from, select, query);
+        } catch (NyalaException e) {
+            // ORDER BY may match a DISTINCT item, and a function may get its constant, only through the body of a call.
+            if (!scope.calls().hasCallMarker()
+                    || (e.getSqlState() != SqlState.INVALID_COLUMN_REFERENCE
+                            && e.getSqlState() != SqlState.INVALID_PARAMETER_VALUE)) {
+                throw e;
+            }
+            return planClauses(
+                    outerScope, outerScope.createChild(from.namespace(), Clause.SELECT), from, select, query);
+        }
+    }
+
+    private static QueryPlan planClauses(
+            Scope outerScope, Scope scope, FromItem from, SelectBlock select, Query query) {
         if (!select.groupBy().stream().allMatch(GroupingList.class::isInstance)) {
             scope.calls().getWrittenExpressions().startRecording(select.groupBy());
         }

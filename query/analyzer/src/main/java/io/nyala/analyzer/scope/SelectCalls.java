@@ -67,6 +67,23 @@ public final class SelectCalls {
     private final WrittenExpressions writtenExpressions = new WrittenExpressions();
     private final Map<Object, List<Column>> outputsBySignature = new HashMap<>();
 
+    private boolean allowsCallMarkers;
+    private boolean hasCallMarker;
+
+    public void allowCallMarkers() {
+        allowsCallMarkers = true;
+    }
+
+    /** Returns whether a call of a SQL function may get one of the CallMarkers, and records that it does. */
+    public boolean tryAddCallMarker() {
+        hasCallMarker = allowsCallMarkers;
+        return hasCallMarker;
+    }
+
+    public boolean hasCallMarker() {
+        return hasCallMarker;
+    }
+
     public WrittenExpressions getWrittenExpressions() {
         return writtenExpressions;
     }
