@@ -19,6 +19,24 @@ import org.junit.jupiter.api.io.TempDir;
 /** No periodic load of the system logs runs during this test. */
 @Timeout(240)
 class LogHandoverTest {
+    /** Its disk is never read again if it is removed while it is down. */
+    @Test
+    void stoppedWorkerLeavesItsAuditRecords(@TempDir Path directory) throws SQLException {
+        try (LocalCluster cluster = LocalCluster.start(
+                        directory, 3, 1, 512 << 20, Map.of("query-history-interval", "1h"))
+                .awaitFeatureLevel()) {
+            cluster.executeSql(0, "CREATE ROLE kim LOGIN PASSWORD 'secret'");
+            DriverManager.getConnection(cluster.getJdbcUrl(2), "kim", "secret").close();
+
+            cluster.stopNodes("worker-3");
+
+            waitUntil(
+                    "the login is recorded once",
+                    () -> cluster.executeSql(0, "SELECT event FROM system.audit_log WHERE user_name = 'kim'")
+                            .equals(List.of(List.of("login"))));
+        }
+    }
+
     @Test
     void removedWorkerLeavesEachOfItsRecordsOnce(@TempDir Path directory) throws SQLException {
         try (LocalCluster cluster = LocalCluster.start(
