@@ -1,4 +1,4 @@
-# commit-716: a labelled retry under another search path erased a later row
+# commit-716: a labelled retry under another search path erased a later row (three other cases are open)
 
 **Found by** a model tester of earlier leads. It reported four cases.
 
@@ -20,5 +20,6 @@ A shared table that is still empty may be truncated again, so a job that runs on
 Only the client knows which it means, and a new label is how it says so.
 
 **Test.** `LabelRepetitionTest.retryUnderAnotherSearchPathErasesNoLaterRow`, with six scripts. All fail without the fix.
+`newTransactionUnderAUsedLabelIsAppliedOrRefused` shows the first two open cases, and is expected to fail. It cannot pass while the true repetitions in the table are skipped. The third case needs release 0.4, and has no test.
 
 **Cost.** One marker per label and table. A job that truncates a shared table with rows once per schema needs a label per schema.

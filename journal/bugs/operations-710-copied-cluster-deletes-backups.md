@@ -1,4 +1,4 @@
-# operations-710: `--keep` of a copied cluster deleted the original's backups
+# operations-710: `--keep` of a copied cluster deleted the original's backups (open for a clone with the same hosts and paths)
 
 **Found by** a model tester of earlier leads.
 
@@ -11,5 +11,6 @@
 The name of the machine that runs the command was rejected as the source, since that of a scheduled container changes with every run.
 
 **Test.** `BackupDirectoryTest.keepSparesTheBackupsOfTheClusterThatThisOneWasCopiedFrom`.
+`keepSparesTheBackupsOfAnOriginalWithTheSameHostsAndPaths` restarts the nodes on copies of their data directories at the same paths, and is expected to fail: `--keep 1` deletes the archive and the data file of the original.
 
 **Cost.** After an upgrade or a move, the operator deletes the earlier archives once. A clone with the same host names and paths, as in an isolated network, still looks like its original; only backups with commits that it lacks are safe from it.

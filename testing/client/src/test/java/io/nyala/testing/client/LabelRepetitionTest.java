@@ -2,6 +2,7 @@ package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.sql.Statement;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -85,5 +87,31 @@ class LabelRepetitionTest extends ClientTestBase {
         }
         assertThat(query("SELECT n FROM shared")).containsExactly("7");
         execute("DROP SCHEMA " + schemaName + "_work CASCADE");
+    }
+
+    /** The client means the last transaction as a new one, so it must be applied or fail with 42710. */
+    @ParameterizedTest
+    @CsvSource({
+        "INSERT INTO archive SELECT * FROM queue; DELETE FROM queue, false",
+        "TRUNCATE queue, true",
+    })
+    @KnownBug(id = "commit-716", failure = "the rows after the acknowledged removal")
+    void newTransactionUnderAUsedLabelIsAppliedOrRefused(String removal, boolean isInsertLabelled) throws SQLException {
+        execute("CREATE TABLE queue AS SELECT 1 AS n; CREATE TABLE archive (n int)");
+        try (Connection labelled = openConnection(0, Map.of("preferQueryMode", "simple"))) {
+            query(labelled, "SET load_label = '" + schemaName + "'");
+            query(labelled, removal);
+            query(isInsertLabelled ? labelled : connection, "INSERT INTO queue VALUES (2)");
+            try {
+                query(labelled, removal);
+            } catch (SQLException e) {
+                assertThat(e.getSQLState()).isEqualTo("42710");
+                assertThat(query("TABLE queue")).containsExactly("2");
+                return;
+            }
+        }
+        assertThat(query("TABLE queue"))
+                .as("the rows after the acknowledged removal")
+                .isEmpty();
     }
 }

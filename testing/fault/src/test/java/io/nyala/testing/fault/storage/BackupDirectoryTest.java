@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
 import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -242,6 +243,28 @@ class BackupDirectoryTest {
                 .extracting(path -> path.getFileName().toString())
                 .containsExactly("1", "3");
         assertThat(originalFile).exists();
+    }
+
+    @Test
+    @KnownBug(id = "operations-710", failure = "the backup of the original cluster")
+    void keepSparesTheBackupsOfAnOriginalWithTheSameHostsAndPaths() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        Path originalArchive = backups.listFiles("metadata").getFirst();
+        Path originalFile = backups.listFiles("files").getFirst();
+        // From here on, source is the clone: its nodes run on copies of the data directories, at the same paths.
+        source.nodes().killAllNodes();
+        for (String name : List.of("catalog-1", "worker-1")) {
+            source.nodes().replaceDisk(name, source.nodes().copyDisk(name));
+        }
+        source.nodes().startAllNodes();
+        source.query("DROP TABLE orders");
+
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+
+        assertThat(List.of(originalArchive, originalFile))
+                .as("the backup of the original cluster")
+                .allMatch(Files::exists);
     }
 
     @Test
