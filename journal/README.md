@@ -199,6 +199,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Checking SQL results against PostgreSQL](sql-oracles.md)
 - [The history checker](history-checker.md)
 - [Tests with the shipped defaults](shipped-defaults-in-tests.md)
+- [A review of the tests that release 0.6 changed](review-of-changed-tests-0.6.md)
 - [Which errors the history checker accepts without a fault](history-checker-conflicts.md)
 - [The promise check of release 0.5](promise-check-0.5.md)
 - [Following the deployment guide](deployment-check.md)
