@@ -4,7 +4,9 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.catalog.CatalogServer;
 import io.nyala.cli.cluster.Ports;
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.PortReservation;
 import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.KnownBug;
@@ -257,6 +259,9 @@ class BackupDirectoryTest {
         for (String name : List.of("catalog-1", "worker-1")) {
             source.nodes().replaceDisk(name, source.nodes().copyDisk(name));
         }
+        // An image of a disk keeps the creation times by which DirectoryOrigin detects a copy, and cp does not.
+        DirectoryOrigin.deleteMark(source.nodes().getDataDirectory("catalog-1").resolve(CatalogServer.DIRECTORY_NAME));
+        DirectoryOrigin.deleteMark(source.nodes().getDataDirectory("worker-1").resolve("metadata"));
         source.nodes().startAllNodes();
         source.query("DROP TABLE orders");
 
