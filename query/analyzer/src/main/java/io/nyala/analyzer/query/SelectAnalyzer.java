@@ -65,7 +65,7 @@ final class SelectAnalyzer {
         Scope scope = outerScope.createChild(from.namespace(), Clause.SELECT);
         scope.calls().allowCallMarkers();
         try {
-            return planClauses(outerScope, scope, from, select, query);
+            return planClauses(scope, from, select, query);
         } catch (NyalaException e) {
             // ORDER BY may match a DISTINCT item, and a function may get its constant, only through the body of a call.
             if (!scope.calls().hasCallMarker()
@@ -73,13 +73,11 @@ final class SelectAnalyzer {
                             && e.getSqlState() != SqlState.INVALID_PARAMETER_VALUE)) {
                 throw e;
             }
-            return planClauses(
-                    outerScope, outerScope.createChild(from.namespace(), Clause.SELECT), from, select, query);
+            return planClauses(outerScope.createChild(from.namespace(), Clause.SELECT), from, select, query);
         }
     }
 
-    private static QueryPlan planClauses(
-            Scope outerScope, Scope scope, FromItem from, SelectBlock select, Query query) {
+    private static QueryPlan planClauses(Scope scope, FromItem from, SelectBlock select, Query query) {
         if (!select.groupBy().stream().allMatch(GroupingList.class::isInstance)) {
             scope.calls().getWrittenExpressions().startRecording(select.groupBy());
         }
