@@ -43,4 +43,4 @@ The runs show that nothing is refused; they are too noisy to show a cost.
 | Before | 2,064 | 0 | 0 | 33.7 | 362 |
 | After | 2,010 | 0 | 0 | 36.6 | 208 |
 
-**Not measured.** A fleet, and bursts through many coordinators on the few holders of one file.
+**Left.** A burst through many coordinators still fills the few holders of one file ([runtime-900](bugs/runtime-900-burst-on-the-holders-of-one-file.md)). No fleet has run these changes.

@@ -27,5 +27,8 @@ Those failures were not traced. From reading the code, a quota's charge makes no
 (`PermitServer.admitGrownQuery`). So several such queries still run at once, and their copies can fill the heap while a session sends. Sizing that permit by the
 query's largest batch remains to be tried.
 
+**After the bounds of [runtime-707](runtime-707-unbounded-running-queries.md).** The test passed in ten runs of ten, nine of them on four cores. Those bounds make a query wait for its unwritten batches, but the copies
+in scans and exchanges are still uncharged, and the earlier code was not run on the same cores. So this stays open.
+
 **Test.** `KnownOverloadBugsTest.concurrentExportsOfALongValueWaitForMemory`, marked as intermittent. In its one run it failed at the stated assertion, with
 "GC overhead limit exceeded". A first version, with one worker, 512 MiB and 16 sessions, passed.

@@ -12,4 +12,4 @@
 
 **Cost.** One commit at each stop, and a new request, 161. A peer of 0.5 refuses it, and the records then stay on the disk.
 
-**Test.** `LogHandoverTest`, which fails on 0.5. The original script exits with 0. No test covers the handover at a plain stop.
+**Test.** `LogHandoverTest`. Its case of a removal fails on 0.5; that of a plain stop was not run there. The original script exits with 0.
