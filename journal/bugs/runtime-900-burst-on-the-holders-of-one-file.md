@@ -11,4 +11,4 @@ and its batches in flight and its frames that wait for credit are not charged. N
 **Attempts.** None was built, for lack of time. To try: count a fragment's unsent frames toward its growth, like the pages of a scan, so that it needs a permit. A bound on the number of fragments would be simpler,
 but would restart cheap queries in the backlog of a large cluster.
 
-**Test.** `KnownOverloadBugsTest.burstThroughManyCoordinatorsFitsTheHoldersOfOneFile`, marked as intermittent.
+**Test.** `KnownOverloadBugsTest.burstThroughManyCoordinatorsFitsTheHoldersOfOneFile`, marked as intermittent. It failed at its assertion in its one run; a first version with six workers and 150 sessions passed.

@@ -95,15 +95,15 @@ class KnownOverloadBugsTest {
     @Test
     @KnownBug(id = "runtime-900", failure = "the workers with a full heap", isIntermittent = true)
     void burstThroughManyCoordinatorsFitsTheHoldersOfOneFile(@TempDir Path directory) throws Exception {
-        int workerCount = 6;
+        int workerCount = 9;
         try (LocalCluster cluster =
                 LocalCluster.start(directory, workerCount, 1, 200 << 20, Map.of("query-threads", "2"))) {
             cluster.executeSql(0, """
-                    CREATE TABLE notes AS SELECT id, repeat(md5(id::text), 40) AS body FROM generate_series(1, 4000) id;
+                    CREATE TABLE notes AS SELECT id, repeat(md5(id::text), 20) AS body FROM generate_series(1, 6000) id;
                     ALTER ROLE admin SET query_cache = off""");
             List<Connection> connections = new ArrayList<>();
             try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-                while (connections.size() < 25 * workerCount) {
+                while (connections.size() < 35 * workerCount) {
                     connections.add(cluster.openConnection(connections.size() % workerCount));
                 }
                 List<Callable<Long>> exports = connections.stream()
