@@ -1,4 +1,4 @@
-# answer-702: the caller binds the literals of a function
+# answer-702: the caller binds the literals of a function (open)
 
 **Found by** model testers of query answers and of clients.
 
@@ -17,3 +17,5 @@ lets no reader move a policy's bound by `SET TimeZone`. A recorded `'now'` or `'
 **Cost.** Feature level 7. Until then a `RETURN` body with such a literal is refused. A view of 0.5 in another zone still differs from its query until the function is replaced.
 
 **Test.** `FunctionDefinitionTest` and `FormerDefinitionTest`.
+
+**Open.** `FormerFunctionTest` is expected to fail: in UTC, a view that recorded the literal of a version 1 function in Asia/Tokyo differs from its query. Policies, which record literals in the same way, have no test of their own.

@@ -1,4 +1,4 @@
-# lake-721: the value of an Iceberg identity partition read as NULL
+# lake-721: the value of an Iceberg identity partition read as NULL (open)
 
 **Found by** a model tester who tried public bug reports of other engines.
 
@@ -11,3 +11,5 @@
 **Test.** `IcebergEntriesTest.identityPartitionPrecedesTheNameMapping` and `nestedFieldThatOnlyThePartitionHasIsRefused`.
 
 **Cost.** The first refresh replaces the entries of a table that has both a name mapping and an identity partition.
+
+**Open.** `IcebergEntriesTest.nestedFieldThatOnlyThePartitionHasGetsItsValue` is expected to fail: the refresh is refused, although the partition has the missing field's value.

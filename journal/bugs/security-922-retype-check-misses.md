@@ -1,4 +1,4 @@
-# security-922: the check of security-860 misses some changes of type
+# security-922: the check of security-860 misses some changes of type (open)
 
 **Found by** a model tester of the fixes to stored definitions.
 
@@ -14,3 +14,5 @@ fail until the owner alters it. (b) is unchanged: a replacement may change any v
 The tester then found that a scale also changes the digits of `n / 3` and `avg(n)`. It now counts for every call but those of a short list, such as `*` and `sum`.
 
 **Test.** `StoredDefinitionTest`.
+
+**Open.** `StoredDefinitionTest.policyThatIsRestoredBeforeItsRetypedTableRevealsNoRow` is expected to fail: after `DROP t`, a retype of `u`, `DROP u`, `UNDROP t` and `UNDROP u`, the policy of `t` admits a row that it hid. The case of an expired version has no test.

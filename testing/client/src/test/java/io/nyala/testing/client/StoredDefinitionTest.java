@@ -3,6 +3,7 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.testing.harness.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -160,6 +161,35 @@ class StoredDefinitionTest extends ClientTestBase {
                 .hasSize(4);
         execute("SET ROLE " + schemaName + "_reader");
         assertFails("TABLE shipments", sqlState);
+    }
+
+    @Test
+    @KnownBug(id = "security-922", failure = "the reader's rows after both tables are restored")
+    void policyThatIsRestoredBeforeItsRetypedTableRevealsNoRow() throws SQLException {
+        execute("""
+            CREATE TABLE limits AS SELECT 3 AS kg;
+            CREATE TABLE parcels AS SELECT kg FROM generate_series(0, 1) kg;
+            CREATE POLICY light ON parcels USING (kg < (SELECT limits.kg / 2 FROM limits));
+            ALTER TABLE parcels ENABLE ROW LEVEL SECURITY;
+            GRANT SELECT ON limits, parcels TO %s_reader""".formatted(schemaName), "SET ROLE " + schemaName + "_reader");
+        assertThat(query("TABLE parcels")).containsExactly("0");
+
+        execute(
+                "RESET ROLE",
+                "DROP TABLE parcels",
+                "ALTER TABLE limits ALTER kg TYPE numeric(12,2)",
+                "DROP TABLE limits",
+                "UNDROP TABLE parcels",
+                "UNDROP TABLE limits",
+                "SET ROLE " + schemaName + "_reader");
+        try {
+            assertThat(query("TABLE parcels"))
+                    .as("the reader's rows after both tables are restored")
+                    .containsExactly("0");
+        } catch (SQLException e) {
+            // A policy with a missing dependency fails its readers, which reveals no row either.
+            assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("55000");
+        }
     }
 
     @Test

@@ -4,7 +4,9 @@ import static io.nyala.testing.lake.IcebergTables.appendRow;
 import static io.nyala.testing.lake.IcebergTables.createRecord;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -76,6 +78,20 @@ class IcebergEntriesTest extends IcebergTestBase {
 
     @Test
     void nestedFieldThatOnlyThePartitionHasIsRefused() throws Exception {
+        addFileWithoutNestedPartitionField();
+        assertFails("REFRESH TABLE t", "0A000").hasMessageContaining("\"origin.region\"");
+    }
+
+    @Test
+    @KnownBug(id = "lake-721", failure = "\"origin.region\"")
+    void nestedFieldThatOnlyThePartitionHasGetsItsValue() throws Exception {
+        addFileWithoutNestedPartitionField();
+        assertThatCode(() -> execute("REFRESH TABLE t")).doesNotThrowAnyException();
+        assertThat(queryRows("SELECT origin.dock, origin.region FROM t")).containsExactlyInAnyOrder("1|east", "7|west");
+    }
+
+    /** Creates the external table t, and then commits a file of the partition west that lacks origin.region. */
+    private void addFileWithoutNestedPartitionField() throws Exception {
         Types.StructType origin = Types.StructType.of(
                 optional(2, "dock", Types.IntegerType.get()), optional(3, "region", Types.StringType.get()));
         Schema schema = new Schema(optional(1, "origin", origin));
@@ -95,7 +111,6 @@ class IcebergEntriesTest extends IcebergTestBase {
                         directory.resolve("a.parquet"),
                         "SELECT {'dock': 7} AS origin",
                         "FIELD_IDS {origin: {__duckdb_field_id: 1, dock: 2}}"));
-        assertFails("REFRESH TABLE t", "0A000").hasMessageContaining("\"origin.region\"");
     }
 
     @Test
