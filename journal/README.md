@@ -126,6 +126,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Spilling](spilling.md)
 - [What the memory limit missed](query-memory.md)
 - [One budget, and a collector that does not look like a failure](memory-budget.md)
+- [The memory of sessions](session-memory.md)
 - [Frozen tables, one-word sums and the partitioner](aggregation-tables.md)
 - [Reusing the arrays of a scan, and what else made operators cheaper](batch-reuse.md)
 - [Filters on bit-packed ids](encoded-filters.md)
@@ -199,6 +200,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Checking SQL results against PostgreSQL](sql-oracles.md)
 - [The history checker](history-checker.md)
 - [Tests with the shipped defaults](shipped-defaults-in-tests.md)
+- [The state of the correctness work for 0.6](state-of-0.6.md)
 - [A review of the tests that release 0.6 changed](review-of-changed-tests-0.6.md)
 - [Which errors the history checker accepts without a fault](history-checker-conflicts.md)
 - [The promise check of release 0.5](promise-check-0.5.md)

@@ -107,6 +107,7 @@ class SingleSignOnTest {
     void directoryGroupsDecideTheMappedMemberships() throws Exception {
         addUser("kim");
         assertRefused("kim", "password-of-kim", "28P01");
+        waitForAuditDetail("\"kim\" is in no group");
         changeGroup("add", "kim");
         try (Connection kim = logIn("kim", "password-of-kim")) {
             assertThat(executeSql(kim, "SELECT current_user FROM shipments")).containsExactly(List.of("kim"));
@@ -338,6 +339,7 @@ class SingleSignOnTest {
         assertThat(web.post("page", "page=queries", cookies.getFirst()).statusCode())
                 .isEqualTo(401);
         assertRefused("web", "password-of-web", "28P01");
+        waitForAuditDetail("\"web\" is not permitted to log in");
     }
 
     @Test
