@@ -18,6 +18,8 @@ So each further fix needs such a tester.
 4. catalog-37 and catalog-39, which have had no attempt. The proposed fix of catalog-20 gave stale reads in the simulation.
 5. runtime-703, 704, 717, 33 and 18, operations-709, lake-721, answer-61, load-43 and load-49.
 
+An `ALTER` beside loads now takes [three times as long](cost-of-release-0.6.md), which has not been profiled.
+
 commit-52 behind a relay, the skipped cases of commit-716, and catalog-32 have a recorded reason why no fix exists.
 
 ## Open without a test that shows them
