@@ -15,6 +15,7 @@ import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.dependency.Dependents;
 import io.nyala.parser.PortableText;
 import io.nyala.parser.SourceToken;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,20 +46,23 @@ public final class FunctionPrinter {
         try {
             Scope scope = createScope(sourceMap);
             LiteralBinder sessionBinder = LiteralBinder.createRecording(context.evaluationContext(), new HashMap<>());
+            LiteralBinder binder = LiteralBinder.createForFunction(function, scope);
+            if (function.bodyForm() == SqlFunction.BodyForm.UNRECORDED
+                    && Dependents.listStoredQueryCallers(context.snapshot(), functionId).stream()
+                            .anyMatch(caller -> LiteralBinder.usesOwnValues(context.snapshot(), caller))) {
+                // Those callers have fixed values, and can be printed only if these are the session's.
+                binder = binder.withFallback(sessionBinder.withoutClock());
+            }
+            Expression expected = SqlFunctionBinder.expandFunction(
+                    scope, function, SqlFunctionBinder.allocateArguments(scope, function), binder);
             LiteralBinder restoredBinder = switch (function.bodyForm()) {
                 case RETURN -> sessionBinder;
                 case QUOTED -> LiteralBinder.NONE;
-                // Its views and policies have fixed values, and can be printed only if those are the session's.
+                // It is printed as a quoted body, with the values of its bound literals.
                 case UNRECORDED ->
-                    Dependents.hasStoredQueryCaller(context.snapshot(), functionId)
-                            ? sessionBinder.withoutClock()
-                            : LiteralBinder.NONE;
+                    sessionBinder.withoutKeptCasts(
+                            binder, sourceMap.literalCasts.values().stream().flatMap(Collection::stream));
             };
-            LiteralBinder binder = function.bodyForm() == SqlFunction.BodyForm.RETURN
-                    ? LiteralBinder.createForFunction(function, scope)
-                    : restoredBinder;
-            Expression expected = SqlFunctionBinder.expandFunction(
-                    scope, function, SqlFunctionBinder.allocateArguments(scope, function), binder);
             for (boolean keepsLocalTimes : List.of(false, true)) {
                 String candidate = editText(binder, keepsLocalTimes);
                 SqlFunction restored = function.withBody(candidate, Map.of(), Map.of());

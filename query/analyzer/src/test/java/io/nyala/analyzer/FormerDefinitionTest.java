@@ -14,12 +14,15 @@ import io.nyala.function.evaluator.ConstantFolder;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -46,11 +49,13 @@ class FormerDefinitionTest {
     private static final int TABLE_ID = 20_002;
     private static final int FUNCTION_ID = 20_003;
     private static final int VIEW_ID = 20_004;
+    private static final int RELEASE_0_5_LEVEL = 6;
+    private static final List<String> ZONES = List.of("Asia/Tokyo", "UTC", "America/Lima");
     private static final List<String> SEARCH_PATH = List.of("freight");
     private static final long NOW_MICROS = 77;
     private static final long TOKYO_EPOCH_MICROS = -TimeUnit.HOURS.toMicros(9);
 
-    private MetadataSnapshot snapshot = Snapshots.createEmpty()
+    private MetadataSnapshot snapshot = Snapshots.createEmpty(RELEASE_0_5_LEVEL)
             .withUncommitted(List.of(
                     new Change.CreateRole(new Role(OWNER_ID, "owner", false, true, null, List.of())),
                     new Change.CreateSchema(SCHEMA_ID, "freight", OWNER_ID),
@@ -91,8 +96,62 @@ class FormerDefinitionTest {
     }
 
     @Test
+    void upgradeGivesAFunctionTheValueThatItsViewRecorded() {
+        ViewMetadata view = createCallingView("1970-01-01", TOKYO_EPOCH_MICROS);
+        raiseFeatureLevel();
+        for (String zone : ZONES) {
+            assertThat(evaluateView(view, zone)).isEqualTo(TOKYO_EPOCH_MICROS);
+            assertThat(evaluateCall(zone)).isEqualTo(TOKYO_EPOCH_MICROS);
+            assertThat(printView(view, zone)).isEqualTo(new PrintedText("SELECT get_time()", null));
+        }
+        snapshot = snapshot.withUncommitted(List.of(new Change.DropRelation(VIEW_ID, false)));
+        assertThat(evaluateCall("UTC")).isEqualTo(TOKYO_EPOCH_MICROS);
+        assertThat(printFunction()).isEqualTo(new PrintedText("'1970-01-01 00:00:00+09'", null));
+    }
+
+    @Test
+    void upgradeBindsAFunctionThatAViewCallsThroughAnother() {
+        createFunction(FUNCTION_ID, "get_time", "'1970-01-01'", Map.of());
+        createFunction(VIEW_ID + 1, "get_outer", "get_time()", Map.of("get_time", List.of(FUNCTION_ID)));
+        ViewMetadata view = createView(defineCaller("get_outer", VIEW_ID + 1, "1970-01-01", TOKYO_EPOCH_MICROS));
+        raiseFeatureLevel();
+        assertThat(evaluateCall("UTC")).isEqualTo(evaluateView(view, "UTC")).isEqualTo(TOKYO_EPOCH_MICROS);
+    }
+
+    @Test
+    void upgradeMovesTheBoundOfNoPolicy() {
+        ViewMetadata view = createCallingView("1970-01-01", 1);
+        ViewMetadata olderPolicy = createCallingPolicy(VIEW_ID + 1, TOKYO_EPOCH_MICROS);
+        ViewMetadata newerPolicy = createCallingPolicy(VIEW_ID + 2, 0);
+        raiseFeatureLevel();
+        for (String zone : ZONES) {
+            assertThat(evaluateView(olderPolicy, zone)).isEqualTo(TOKYO_EPOCH_MICROS);
+            assertThat(evaluateView(newerPolicy, zone)).isEqualTo(0L);
+            assertThat(evaluateView(view, zone)).isEqualTo(evaluateCall(zone)).isEqualTo(TOKYO_EPOCH_MICROS);
+            assertThat(printView(olderPolicy, zone).problem()).isNull();
+            assertThat(printView(newerPolicy, zone).problem()).isNotNull();
+        }
+    }
+
+    @Test
+    void functionWithoutCallersAtTheUpgradeIsQuotedExceptInAPolicy() {
+        createFunction(FUNCTION_ID, "get_time", "'1970-01-01'", Map.of());
+        raiseFeatureLevel();
+        ViewMetadata view = createView(defineCaller("get_time", FUNCTION_ID, "1970-01-01", TOKYO_EPOCH_MICROS));
+        assertThat(evaluateView(view, "UTC")).isEqualTo(evaluateCall("UTC")).isEqualTo(0L);
+        assertThat(printFunction()).isEqualTo(new PrintedText("'1970-01-01'", null));
+        assertThat(evaluateView(createCallingPolicy(VIEW_ID + 1, TOKYO_EPOCH_MICROS), "UTC"))
+                .isEqualTo(TOKYO_EPOCH_MICROS);
+        assertThat(printFunction()).isEqualTo(new PrintedText("'1970-01-01 00:00:00+09'", null));
+    }
+
+    @Test
     void viewDropsTheRecordedClockOfAFunctionWithoutForm() {
-        assertThat(evaluateView(createCallingView("now", 5), "UTC")).isEqualTo(NOW_MICROS);
+        ViewMetadata view = createCallingView("now", 5);
+        assertThat(evaluateView(view, "UTC")).isEqualTo(NOW_MICROS);
+        raiseFeatureLevel();
+        assertThat(evaluateView(view, "UTC")).isEqualTo(evaluateCall("UTC")).isEqualTo(NOW_MICROS);
+        assertThat(printFunction()).isEqualTo(new PrintedText("'now'", null));
     }
 
     @Test
@@ -133,26 +192,54 @@ class FormerDefinitionTest {
 
     /** Stores a function that returns literal, and a view that has recorded its value, as release 0.5 did. */
     private ViewMetadata createCallingView(String literal, long recordedMicros) {
+        createFunction(FUNCTION_ID, "get_time", "'" + literal + "'", Map.of());
+        ViewMetadata view = createView(defineCaller("get_time", FUNCTION_ID, literal, recordedMicros));
+        assertThat(FunctionCalls.listCalledIds(view.getDefinition())).containsExactly(FUNCTION_ID);
+        return view;
+    }
+
+    /** Returns the condition as a view. It selects the function's value, which a real condition would compare. */
+    private ViewMetadata createCallingPolicy(int policyId, long recordedMicros) {
+        ViewDefinition condition = defineCaller("get_time", FUNCTION_ID, "1970-01-01", recordedMicros);
+        RowPolicy policy =
+                new RowPolicy(policyId, TABLE_ID, "p" + policyId, null, true, List.of(Role.PUBLIC_ID), condition, null);
+        snapshot = snapshot.withUncommitted(List.of(new Change.CreateObject(policy.toObject())));
+        return policy.toView(snapshot.findRelation(TABLE_ID).orElseThrow(), condition);
+    }
+
+    private void createFunction(int id, String name, String body, Map<String, List<Integer>> calledIdsByName) {
         ByteString function = new BinaryWriter()
-                .writeFields(
-                        1, "get_time", List.of(), List.of(), DataType.TIMESTAMPTZ, false, "'" + literal + "'", Map.of())
+                .writeFields(1, name, List.of(), List.of(), DataType.TIMESTAMPTZ, false, body, calledIdsByName)
                 .toBytes();
-        snapshot = snapshot.withUncommitted(List.of(new Change.CreateObject(new CatalogObject(
-                FUNCTION_ID, ObjectKind.FUNCTION, SCHEMA_ID, "get_time()", OWNER_ID, List.of(), function))));
+        snapshot = snapshot.withUncommitted(List.of(new Change.CreateObject(
+                new CatalogObject(id, ObjectKind.FUNCTION, SCHEMA_ID, name + "()", OWNER_ID, List.of(), function))));
+    }
+
+    private ViewDefinition defineCaller(String functionName, int functionId, String literal, long recordedMicros) {
         ViewBindings bindings = ViewBindings.create(
                 snapshot,
                 List.of(),
                 _ -> true,
                 Map.of(new ViewBindings.TypedText(literal, DataType.TIMESTAMPTZ.getOid()), recordedMicros),
-                Map.of("get_time", List.of(FUNCTION_ID)));
-        ViewMetadata view = createView(new ViewDefinition(
-                "SELECT get_time()",
-                List.of(new Column(1, "get_time", DataType.TIMESTAMPTZ, false)),
+                Map.of(functionName, List.of(functionId)));
+        return new ViewDefinition(
+                "SELECT " + functionName + "()",
+                List.of(new Column(1, functionName, DataType.TIMESTAMPTZ, false)),
                 SEARCH_PATH,
                 List.of(),
-                Extensions.EMPTY.withValue(Extension.VIEW_RESOLVED_QUERY, bindings.toBytes())));
-        assertThat(FunctionCalls.listCalledIds(view.getDefinition())).containsExactly(FUNCTION_ID);
-        return view;
+                Extensions.EMPTY.withValue(Extension.VIEW_RESOLVED_QUERY, bindings.toBytes()));
+    }
+
+    private void raiseFeatureLevel() {
+        snapshot = snapshot.withUncommitted(List.of(new Operation.RaiseFeatureLevel(FeatureLevel.SUPPORTED)));
+    }
+
+    private @Nullable Object evaluateCall(String zone) {
+        AnalysisContext context = createContext(zone);
+        PlanNode.Project root = (PlanNode.Project) new Analyzer(context)
+                .analyzeQuery(SqlParser.parseQuery("SELECT get_time()"))
+                .root();
+        return ConstantFolder.evaluateConstant(root.expressions().getFirst(), context.evaluationContext());
     }
 
     private ViewMetadata createView(ViewDefinition definition) {

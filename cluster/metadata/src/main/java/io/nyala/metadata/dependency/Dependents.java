@@ -41,22 +41,27 @@ public final class Dependents {
                 .toList();
     }
 
-    /** Whether a view or policy calls functionId, directly or through other functions. */
-    public static boolean hasStoredQueryCaller(MetadataSnapshot snapshot, int functionId) {
-        Set<Integer> visitedIds = new HashSet<>(Set.of(functionId));
-        for (Deque<Integer> pendingIds = new ArrayDeque<>(visitedIds); !pendingIds.isEmpty(); ) {
+    /** Returns the queries of views and materialized views, and the conditions of policies, that call functionId at any depth. */
+    public static List<ViewMetadata> listStoredQueryCallers(MetadataSnapshot snapshot, int functionId) {
+        Set<Integer> callerIds = new HashSet<>(Set.of(functionId));
+        for (Deque<Integer> pendingIds = new ArrayDeque<>(callerIds); !pendingIds.isEmpty(); ) {
             for (Dependent caller : listCallers(snapshot, pendingIds.pop())) {
-                if (snapshot.getObjects()
-                        .findObject(caller.id())
-                        .filter(object -> object.kind() == ObjectKind.FUNCTION)
-                        .isEmpty()) {
-                    return true;
-                } else if (visitedIds.add(caller.id())) {
+                if (snapshot.getObjects().findObject(caller.id()).isPresent() && callerIds.add(caller.id())) {
                     pendingIds.add(caller.id());
                 }
             }
         }
-        return false;
+        return Stream.concat(
+                        streamQueries(snapshot),
+                        RowPolicy.listAllPolicies(snapshot).stream()
+                                .flatMap(policy -> policy.streamConditions()
+                                        .map(condition -> policy.toView(
+                                                snapshot.findRelation(policy.tableId())
+                                                        .orElseThrow(),
+                                                condition))))
+                .filter(query -> FunctionCalls.listCalledIds(query.getDefinition()).stream()
+                        .anyMatch(callerIds::contains))
+                .toList();
     }
 
     /**

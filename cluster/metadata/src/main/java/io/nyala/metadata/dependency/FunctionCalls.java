@@ -8,6 +8,7 @@ import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.ViewDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -23,16 +24,9 @@ public final class FunctionCalls {
         if (bindings.isEmpty()) {
             return List.of();
         }
-        // The format version, relations, literals, dialect and bindsRowFields precede the ids.
+        // The literals, dialect and bindsRowFields precede the ids.
         BinaryReader reader = new BinaryReader(bindings);
-        reader.readInt();
-        reader.readList(() -> List.of(
-                reader.readInt(),
-                reader.readString(),
-                reader.readString(),
-                reader.readMap(reader::readInt, reader::readString)));
-        reader.readList(
-                () -> List.of(reader.readString(), reader.readInt(), Objects.requireNonNull(reader.readValue())));
+        readUntilDialect(reader);
         if (!reader.isAtEnd()) {
             reader.readInt();
         }
@@ -40,6 +34,24 @@ public final class FunctionCalls {
             reader.readBoolean();
         }
         return reader.isAtEnd() ? List.of() : readIds(reader);
+    }
+
+    /** Returns the values that definition has recorded, by the text and the type OID of each literal. */
+    public static Map<List<Object>, Object> readLiteralValues(ViewDefinition definition) {
+        ByteString bindings = definition.extensions().getValue(Extension.VIEW_RESOLVED_QUERY);
+        return bindings.isEmpty() ? Map.of() : readUntilDialect(new BinaryReader(bindings));
+    }
+
+    /** Skips the format version and the relations of a view's bindings, and returns the values of the literals. */
+    private static Map<List<Object>, Object> readUntilDialect(BinaryReader reader) {
+        reader.readInt();
+        reader.readList(() -> List.of(
+                reader.readInt(),
+                reader.readString(),
+                reader.readString(),
+                reader.readMap(reader::readInt, reader::readString)));
+        return reader.readMap(
+                () -> List.of(reader.readString(), reader.readInt()), () -> Objects.requireNonNull(reader.readValue()));
     }
 
     /** Returns the calls of a function or a policy, and none for other kinds of object. */

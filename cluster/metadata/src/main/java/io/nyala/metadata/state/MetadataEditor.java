@@ -22,6 +22,8 @@ import io.nyala.metadata.editing.RoleEditor;
 import io.nyala.metadata.epoch.WitnessSet;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.legacy.FormerFunctions;
 import io.nyala.metadata.legacy.LegacyUndo;
 import io.nyala.metadata.legacy.UnrecordedImports;
 import io.nyala.metadata.manifest.FileSelector;
@@ -246,13 +248,21 @@ public final class MetadataEditor {
             case Operation.PurgeRetired purge -> deletions.addAll(files.purgeRetired(purge.maxVersion()));
             case Operation.SetWitnesses set -> setWitnesses(set.workerNames());
             case Operation.ConfirmWitnesses confirm -> confirmWitnesses(confirm.sinceVersion());
-            case Operation.RaiseFeatureLevel raise -> new ExtensionEditor(state).raiseFeatureLevel(raise.level());
+            case Operation.RaiseFeatureLevel raise -> raiseFeatureLevel(raise.level());
             case Operation.StartEpoch start -> startEpoch(start);
             case Operation.RecordMerge merge -> files.recordMerge(merge);
             case Operation.BeginEpoch _ -> {
                 state.epoch++;
                 state.nextWriteId += EPOCH_ID_GAP;
             }
+        }
+    }
+
+    private void raiseFeatureLevel(int level) {
+        boolean hadBoundFunctions = snapshot.hasFeature(Feature.BOUND_FUNCTION_BODIES);
+        new ExtensionEditor(state).raiseFeatureLevel(level);
+        if (!hadBoundFunctions && snapshot.hasFeature(Feature.BOUND_FUNCTION_BODIES)) {
+            FormerFunctions.listBoundFunctions(snapshot).forEach(new ObjectEditor(state.definitions)::replaceObject);
         }
     }
 

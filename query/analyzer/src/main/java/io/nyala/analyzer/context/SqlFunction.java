@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * @param parameterNames the empty string for a parameter without a name
  * @param bodyText an expression without subqueries, aggregates, window functions and set-returning functions
  * @param calledIdsByName as ViewBindings.functionIdsByName. FunctionCalls reads them too
- * @param literalValues as ViewBindings.literalValues. Empty unless bodyForm is RETURN
+ * @param literalValues as ViewBindings.literalValues. Empty if bodyForm is QUOTED
  */
 public record SqlFunction(
         String name,
@@ -42,7 +42,7 @@ public record SqlFunction(
         RETURN,
         /** AS 'SELECT expression': by each statement that calls the function. */
         QUOTED,
-        /** Format version 1 has no form. Like QUOTED, but a view or policy may have recorded the literals as its own. */
+        /** Format version 1 has no form. Like RETURN for the literals that FormerFunctions has given a value, and otherwise like QUOTED. */
         UNRECORDED
     }
 
@@ -66,7 +66,7 @@ public record SqlFunction(
                 version == FIRST_FORMAT_VERSION
                         ? BodyForm.UNRECORDED
                         : reader.readBoolean() ? BodyForm.QUOTED : BodyForm.RETURN,
-                version == FIRST_FORMAT_VERSION ? Map.of() : ViewBindings.readLiteralValues(reader));
+                reader.isAtEnd() ? Map.of() : ViewBindings.readLiteralValues(reader));
     }
 
     /** Returns the functions of schemaId that have name. */

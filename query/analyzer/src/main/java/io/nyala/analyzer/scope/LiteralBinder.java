@@ -20,6 +20,7 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
@@ -33,9 +34,12 @@ import java.time.ZoneOffset;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,30 +113,62 @@ public final class LiteralBinder {
     }
 
     /**
-     * Uses the values that function has recorded. One without a form has none. As in release 0.5, each view or policy that calls it
-     * records them instead, except for those that come from the clock.
+     * Uses the values that function has recorded. One without a form gets them from its callers when the cluster enables
+     * Feature.BOUND_FUNCTION_BODIES, except for those that come from the clock. Until then each view uses the values that it has recorded
+     * itself. A policy always does, so that neither the upgrade nor a reader's time zone moves its bound.
      *
      * @param scope that of the call
      */
     public static LiteralBinder createForFunction(SqlFunction function, Scope scope) {
         AnalysisContext context = scope.state().getContext();
+        LiteralBinder functionBinder =
+                new LiteralBinder(cast -> findRecordedValue(function.literalValues(), cast, context));
         if (function.bodyForm() != SqlFunction.BodyForm.UNRECORDED) {
-            return new LiteralBinder(cast -> findRecordedValue(function.literalValues(), cast, context));
+            return functionBinder;
         } else if (scope.views().isEmpty()) {
-            return scope.state().readsRows()
-                    ? NONE
-                    : scope.state().getLiteralBinder().withoutClock();
+            return functionBinder
+                    .withFallback(
+                            scope.state().readsRows() ? NONE : scope.state().getLiteralBinder())
+                    .withoutClock();
         }
-        Map<TypedText, Object> values = scope.views().getLast().getBindings().literalValues();
+        ViewExpansion caller = scope.views().getLast();
+        if (!usesOwnValues(context.snapshot(), caller.getView())) {
+            return functionBinder.withoutClock();
+        }
         return new LiteralBinder(cast -> {
-                    Object value = findRecordedValue(values, cast, context);
-                    // A value that the session would read anyway stays unbound, so that the view can be printed.
+                    Object value = findRecordedValue(caller.getBindings().literalValues(), cast, context);
+                    if (function.literalValues().containsKey(getTypedText(cast))) {
+                        return value != null ? value : functionBinder.valueFinder.apply(cast);
+                    }
+                    // A value that the session would read anyway stays unbound, so that the caller can be printed.
                     return ConstantFolder.foldConstants(cast, context.evaluationContext())
                                     .equals(new Literal(value, cast.type()))
                             ? null
                             : value;
                 })
                 .withoutClock();
+    }
+
+    /** Whether caller, a view or the condition of a policy, reads the literals of a function without a form as its own. */
+    public static boolean usesOwnValues(MetadataSnapshot snapshot, ViewMetadata caller) {
+        return !snapshot.hasFeature(Feature.BOUND_FUNCTION_BODIES)
+                || snapshot.findRelation(caller.getId()).isEmpty();
+    }
+
+    /** Returns a binder that asks fallback for the literals that this one keeps. */
+    public LiteralBinder withFallback(LiteralBinder fallback) {
+        return new LiteralBinder(cast -> {
+            Object value = valueFinder.apply(cast);
+            return value != null ? value : fallback.valueFinder.apply(cast);
+        });
+    }
+
+    /** Returns a binder that keeps those of casts that other keeps. */
+    public LiteralBinder withoutKeptCasts(LiteralBinder other, Stream<Cast> casts) {
+        Set<TypedText> keptLiterals = casts.filter(cast -> other.valueFinder.apply(cast) == null)
+                .map(LiteralBinder::getTypedText)
+                .collect(Collectors.toSet());
+        return new LiteralBinder(cast -> keptLiterals.contains(getTypedText(cast)) ? null : valueFinder.apply(cast));
     }
 
     /** Returns a binder that keeps literals such as 'today'. */
