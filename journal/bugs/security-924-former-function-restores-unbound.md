@@ -9,6 +9,8 @@
 **Fix.** A new view or policy records the literals of such a function, as 0.5 did, except those from the clock. If any view or policy calls it, it is printed with the session's values. The callers
 are printed only if they have recorded the same ones.
 
+From level 7 on, only a policy still uses what it records; see [answer-702](answer-702-function-literals-bound-by-caller.md).
+
 **Cost.** Direct calls of the restored function have the dump's time zone.
 
 **Test.** `FormerDefinitionTest`.
