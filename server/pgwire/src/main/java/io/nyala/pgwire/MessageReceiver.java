@@ -50,7 +50,7 @@ final class MessageReceiver {
 
     /** For any thread. */
     TcpSendQueue readSendQueue() {
-        return TcpSocketTable.SYSTEM.readSendQueue(socket);
+        return SocketDiagnostics.findSendQueue(socket).orElseGet(() -> TcpSocketTable.SYSTEM.readSendQueue(socket));
     }
 
     /** Returns how often input has arrived after MIN_SILENCE without any. For any thread. */

@@ -3,9 +3,9 @@ package io.nyala.pgwire;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The output of a socket that its peer has not acknowledged, from Linux's tables of sockets. Java's sockets do not tell it.
+ * The output of a socket that its peer has not acknowledged, as Linux reports it. Java's sockets do not tell it.
  *
- * @param windowProbeTicks the time until the kernel next probes the peer's closed receive window, or -1 if it is not closed
+ * @param windowProbeTicks the time, in a unit of its source, until the kernel next probes the peer's closed receive window, or -1 if it is not closed
  * @param unansweredProbeCount how many of those probes the peer has not answered
  */
 record TcpSendQueue(long byteCount, long windowProbeTicks, int unansweredProbeCount) {
@@ -14,15 +14,18 @@ record TcpSendQueue(long byteCount, long windowProbeTicks, int unansweredProbeCo
     private static final int TIMER_KIND_INDEX = 8;
     private static final int TIMER_TICKS_INDEX = 9;
     private static final int UNANSWERED_COUNT_INDEX = 12;
-    private static final String WINDOW_PROBE_TIMER = "04";
+    private static final int WINDOW_PROBE_TIMER = 4;
+
+    static TcpSendQueue create(long byteCount, int timerKind, long timerTicks, int unansweredProbeCount) {
+        return new TcpSendQueue(byteCount, timerKind == WINDOW_PROBE_TIMER ? timerTicks : -1, unansweredProbeCount);
+    }
 
     static TcpSendQueue parseEntry(String line) {
         String[] fields = line.strip().split("[ :]+", -1);
-        return new TcpSendQueue(
+        return create(
                 Long.parseLong(fields[BYTE_COUNT_INDEX], 16),
-                fields[TIMER_KIND_INDEX].equals(WINDOW_PROBE_TIMER)
-                        ? Long.parseLong(fields[TIMER_TICKS_INDEX], 16)
-                        : -1,
+                Integer.parseInt(fields[TIMER_KIND_INDEX], 16),
+                Long.parseLong(fields[TIMER_TICKS_INDEX], 16),
                 Integer.parseInt(fields[UNANSWERED_COUNT_INDEX]));
     }
 

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 
-/** Linux's tables of TCP sockets. A reading takes milliseconds, so all callers that wait for one share the next. Thread-safe. */
+/**
+ * Linux's tables of TCP sockets, for a system without SocketDiagnostics. A reading of thousands of sockets takes tens of
+ * milliseconds, so all callers that wait for one share the next. Thread-safe.
+ */
 final class TcpSocketTable {
     static final TcpSocketTable SYSTEM = new TcpSocketTable();
 
@@ -22,6 +25,9 @@ final class TcpSocketTable {
     private static final int ENDPOINT_SUFFIX_LENGTH = 13;
 
     private static final int PORT_LENGTH = 4;
+
+    /** A reading can skip a socket while others close. */
+    private static final int MAX_READING_COUNT = 3;
 
     private final ReentrantLock lock = new ReentrantLock();
     private Map<String, String> entriesByKey = Map.of();
@@ -35,9 +41,14 @@ final class TcpSocketTable {
     TcpSendQueue readSendQueue(Socket socket) {
         byte[] address = socket.getInetAddress().getAddress();
         int addressEnd = ByteBuffer.wrap(address).order(ByteOrder.nativeOrder()).getInt(address.length - Integer.BYTES);
-        String entry =
-                readEntries().get("%04X%08X:%04X".formatted(socket.getLocalPort(), addressEnd, socket.getPort()));
-        return entry == null ? TcpSendQueue.EMPTY : TcpSendQueue.parseEntry(entry);
+        String key = "%04X%08X:%04X".formatted(socket.getLocalPort(), addressEnd, socket.getPort());
+        for (int count = 0; count < MAX_READING_COUNT; count++) {
+            String entry = readEntries().get(key);
+            if (entry != null) {
+                return TcpSendQueue.parseEntry(entry);
+            }
+        }
+        return TcpSendQueue.EMPTY;
     }
 
     private Map<String, String> readEntries() {

@@ -1,16 +1,14 @@
 package io.nyala.storage.local;
 
+import static io.nyala.storage.local.LinuxCalls.IS_ARM;
+import static io.nyala.storage.local.LinuxCalls.SYS_CLOSE;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandle;
 import java.nio.charset.Charset;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The system calls that open and read a file only if the kernel has it in memory, or rename it without replacing another, which the JDK lacks. Each returns its
- * result, or the negated errno. They go through syscall(2), since linking a function takes tens of milliseconds.
+ * result, or the negated errno.
  */
 public final class LinuxFiles {
     static final int EAGAIN = 11;
@@ -28,8 +26,6 @@ public final class LinuxFiles {
     private static final int EEXIST = 17;
     private static final int MAX_READ_BYTES = 128 * 1024;
 
-    private static final boolean IS_ARM = System.getProperty("os.arch").equals("aarch64");
-    private static final long SYS_CLOSE = IS_ARM ? 57 : 3;
     private static final long SYS_LSEEK = IS_ARM ? 62 : 8;
     private static final long SYS_PREADV2 = IS_ARM ? 286 : 327;
     private static final long SYS_FADVISE64 = IS_ARM ? 223 : 221;
@@ -55,9 +51,7 @@ public final class LinuxFiles {
             ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(DATA_OFFSET + MAX_READ_BYTES, DATA_OFFSET));
 
     /** True from Linux 5.12 on, unless a system call filter forbids openat2. */
-    static final boolean IS_AVAILABLE = System.getProperty("os.name").equals("Linux")
-            && (IS_ARM || System.getProperty("os.arch").equals("amd64"))
-            && canOpenRoot();
+    static final boolean IS_AVAILABLE = LinuxCalls.IS_AVAILABLE && canOpenRoot();
 
     private LinuxFiles() {}
 
@@ -81,7 +75,7 @@ public final class LinuxFiles {
             return false;
         }
         try (Arena arena = Arena.ofConfined()) {
-            long result = callSystem(
+            long result = LinuxCalls.callSystem(
                     arena.allocate(ARGUMENT_OFFSET, Long.BYTES),
                     SYS_RENAMEAT2,
                     AT_FDCWD,
@@ -180,40 +174,11 @@ public final class LinuxFiles {
     /** The fifth argument of the system call is 0, which for preadv2 is the high half of a 32-bit position. */
     private static long callSystem(
             MemorySegment buffer, long number, long first, long second, long third, long fourth, long sixth) {
-        return callSystem(buffer, number, first, second, third, fourth, 0, sixth);
-    }
-
-    private static long callSystem(
-            MemorySegment buffer,
-            long number,
-            long first,
-            long second,
-            long third,
-            long fourth,
-            long fifth,
-            long sixth) {
-        try {
-            long result = (long) Handle.SYSCALL.invokeExact(buffer, number, first, second, third, fourth, fifth, sixth);
-            return result < 0 ? -buffer.get(JAVA_INT, 0) : result;
-        } catch (Throwable e) {
-            throw new IllegalStateException("system call " + number + " could not be made", e);
-        }
+        return LinuxCalls.callSystem(buffer, number, first, second, third, fourth, 0, sixth);
     }
 
     /** All threads write to it at once, and none reads it. Allocated on first use. */
     private static final class Sink {
         static final MemorySegment BYTES = Arena.global().allocate(MAX_BLOCKING_BYTES);
-    }
-
-    /** Linked on first use, and so only on Linux, where errno is all of the captured state. */
-    private static final class Handle {
-        @SuppressWarnings("restricted")
-        static final MethodHandle SYSCALL = Linker.nativeLinker()
-                .downcallHandle(
-                        Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                        FunctionDescriptor.of(
-                                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
-                        Linker.Option.firstVariadicArg(1),
-                        Linker.Option.captureCallState("errno"));
     }
 }
