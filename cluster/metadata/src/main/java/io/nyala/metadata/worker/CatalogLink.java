@@ -51,6 +51,9 @@ final class CatalogLink implements AutoCloseable {
     private volatile @Nullable Leader leader;
     private volatile boolean leaderProvisional;
     private volatile long outageStartNanos;
+    /** The last time at which the leader changed, or a replica answered on a new connection or began to lead. */
+    private volatile long progressNanos;
+
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     /** The replicas that have been silent, and have answered no barrier since. */
     private final Set<NodeAddress> silentAddresses = new HashSet<>();
@@ -67,6 +70,9 @@ final class CatalogLink implements AutoCloseable {
 
         @Nullable
         Connection connection;
+
+        /** Whether the replica has answered on connection. */
+        boolean hasAnnounced;
 
         LeaderAnnouncement announcement = LeaderAnnouncement.getDefaultInstance();
 
@@ -89,6 +95,7 @@ final class CatalogLink implements AutoCloseable {
         this.endpoints = addresses.stream().map(Endpoint::new).toList();
         this.reportSource = reportSource;
         this.outageStartNanos = controlLoop.getNanos();
+        this.progressNanos = outageStartNanos;
     }
 
     void start() {
@@ -135,9 +142,9 @@ final class CatalogLink implements AutoCloseable {
         return leaderProvisional;
     }
 
-    /** Returns for how long no replica has served, or 0 if one does. */
-    long getOutageNanos() {
-        return leader != null ? 0 : controlLoop.getNanos() - outageStartNanos;
+    /** Returns for how long no replica has served, returned or won an election, or 0 if one serves. */
+    long getStalledNanos() {
+        return leader != null ? 0 : controlLoop.getNanos() - progressNanos;
     }
 
     List<NodeAddress> listAddresses() {
@@ -167,7 +174,7 @@ final class CatalogLink implements AutoCloseable {
     }
 
     private boolean mayReachLeader() {
-        return getOutageNanos() < DISCOVERY_NANOS;
+        return leader != null || controlLoop.getNanos() - outageStartNanos < DISCOVERY_NANOS;
     }
 
     /** Reports to the leader, or to every replica while none serves. Call on the control loop. */
@@ -220,6 +227,7 @@ final class CatalogLink implements AutoCloseable {
             }
             watch.close();
             endpoint.connection = null;
+            endpoint.hasAnnounced = false;
             endpoint.announcement = LeaderAnnouncement.getDefaultInstance();
             updateLeader();
             controlLoop.schedule(
@@ -251,6 +259,10 @@ final class CatalogLink implements AutoCloseable {
                 status.stablePositions.recordPosition(announcement.getStable());
                 status.pollResponder.handleAnnouncement();
                 LeaderAnnouncement previous = endpoint.announcement;
+                if (!endpoint.hasAnnounced || announcement.getTerm() > previous.getTerm()) {
+                    progressNanos = controlLoop.getNanos();
+                }
+                endpoint.hasAnnounced = true;
                 endpoint.announcement = announcement;
                 endpoint.lastFailure = null;
                 if (announcement.getStable().equals(previous.getStable())
@@ -289,6 +301,7 @@ final class CatalogLink implements AutoCloseable {
                                 endpoint.address.equals(newLeader.address()) && endpoint.announcement.getProvisional());
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = controlLoop.getNanos();
+            progressNanos = outageStartNanos;
             leader = newLeader;
             leaderListeners.forEach(Runnable::run);
         }

@@ -39,7 +39,9 @@ final class CommitAttempt {
 
     private static final int MAX_COMMIT_BYTES = 30 << 20;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-    private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(10).toNanos();
+    /** After this time without a sign of the catalog's return, a request fails after MIN_WAIT_NANOS. */
+    private static final long MAX_STALLED_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long MIN_WAIT_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** The time before the deadline in which a refused commit is not sent again, since a late answer would mean 40003. */
@@ -152,7 +154,7 @@ final class CommitAttempt {
         if (leader == null) {
             lastObstacle = link.describeOutage();
             if (undecidedCount == 0
-                    && link.getOutageNanos() > MAX_OUTAGE_NANOS
+                    && link.getStalledNanos() > MAX_STALLED_NANOS
                     && controlLoop.getNanos() - startNanos > MIN_WAIT_NANOS) {
                 giveUp();
             }

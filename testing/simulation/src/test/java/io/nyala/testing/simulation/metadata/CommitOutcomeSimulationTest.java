@@ -78,6 +78,33 @@ class CommitOutcomeSimulationTest {
         }
     }
 
+    /** On a slow machine, the replicas start seconds before one serves. */
+    @Test
+    void writeAfterALongOutageWaitsOnlyWhileReplicasReturn() {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
+            List<String> names = List.copyOf(run.cluster.catalog.names);
+            run.killNodes(names);
+            run.simulator.runFor(Duration.ofSeconds(20));
+            run.startNodes(names.subList(0, 1));
+            run.simulator.runFor(Duration.ofSeconds(20));
+            CompletableFuture<Long> refusedWrite =
+                    run.cluster.getService("worker-0").submitWriteStart(true, MetadataService.TIMEOUT);
+            run.simulator.runFor(Duration.ofSeconds(3));
+            assertThat(NyalaException.from(refusedWrite.exceptionNow()).getSqlState())
+                    .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+
+            run.killNodes(names.subList(0, 1));
+            run.startNodes(names.subList(1, 2));
+            CompletableFuture<Long> write =
+                    run.cluster.getService("worker-0").submitWriteStart(true, MetadataService.TIMEOUT);
+            run.simulator.runFor(Duration.ofSeconds(5));
+            assertThat(write).isNotDone();
+            run.startNodes(names);
+
+            assertThat(run.waitFor(write)).isTrue();
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"COMMIT_EXPIRES, after the later", "REJECTION_COVERS_ALL_COPIES, although it failed"})
     void plantedDefectIsFound(FenceRule disabledRule, String expectedViolation) {
