@@ -8,6 +8,6 @@
 
 **Fix.** A coordinator runs at most one short query per 8 MiB of heap, and as many large ones. Others wait without a timeout. The spools count their unwritten bytes together, and beyond the size of the quota `results` a query keeps its slot until its own are written.
 
-**Cost.** Many slow queries that count as short can delay further ones of their role. Queries of system tables and `cancel_query` are exempt. The bound is per coordinator: a worker that scans for many coordinators at once can still fill its heap ([runtime-900](runtime-900-burst-on-the-holders-of-one-file.md)).
+**Cost.** Many slow queries that count as short can delay further ones of their role. Queries of system tables and `cancel_query` are exempt. The bound is per coordinator; [runtime-900](runtime-900-burst-on-the-holders-of-one-file.md) adds one for a worker that scans for many.
 
 **Test.** `AdmissionControllerTest.queriesThatHaveLeftTheShortLaneStillCountTowardTheBoundOfTheHeap`, `ResultSpoolTest.theUnwrittenBatchesOfAllSpoolsHaveABound`, and the burst of `SessionHeapTest`, which fails on 0.5. The original script gets 500 results, and 990 with 2 GB.

@@ -1,14 +1,31 @@
-# runtime-900: a burst through many coordinators fills the heaps of a file's holders (open)
+# runtime-900: a burst through many coordinators filled the heaps of a file's holders
 
 **Found by** a model developer, while checking the fix of [runtime-707](runtime-707-unbounded-running-queries.md).
 
 **Symptom.** 980 sessions on seven workers with heaps of 600 MB each read one file's 4 MB. In one run all results were right, and one worker was declared dead. In another, 198 queries failed with 08006,
 and one worker exited. Three workers had 559 MB live after full collections, and the other four at most 70 MB. The load average was 80 to 240, on four cores.
 
-**Cause, from reading the code.** Each coordinator runs up to 75 short queries, so each of the file's three holders runs about 175 fragments. A short query needs no permit until its charged memory grows,
-and its batches in flight and its frames that wait for credit are not charged. No heap dump has confirmed which of those dominates.
+**Cause.** A worker makes short queries take permits once they hold a quarter of its pool together, but that sum missed most of their memory. A scan counted its compressed bytes and its reusable page array.
+Text pages and dictionaries are not reusable, since vectors refer to them, so nothing counted them; nor the batch in flight. A class histogram of a holder showed 335 MB of byte arrays beside 106 scanners.
 
-**Attempts.** None was built, for lack of time. To try: count a fragment's unsent frames toward its growth, like the pages of a scan, so that it needs a permit. A bound on the number of fragments would be simpler,
-but would restart cheap queries in the backlog of a large cluster.
+**Fix.** `InFlightMemory` adds each scan instance's decoded pages and each pipeline instance's largest batch to that sum. It counts toward no limit, so it fails no query.
+A query that then gets no permit restarts by the existing ordered protocol, so no fragment waits while it holds something, and no deadlock is added. Three further changes:
 
-**Test.** `KnownOverloadBugsTest.burstThroughManyCoordinatorsFitsTheHoldersOfOneFile`, marked as intermittent. It failed at its assertion in its one run; a first version with six workers and 150 sessions passed.
+- A query with a permit leaves the sum. Otherwise a few large scans would make every short query wait for permits.
+- The refusal reports the measured bytes, and the next attempt's permits add three times as much. Earlier releases ignore both fields.
+- Credit windows are divided among all hosted attempts, including those that have finished and not yet delivered their frames.
+
+**What failed.** With permits of the usual size, nine queries on eight text columns still filled a heap of 200 MB. Delaying the start of fragments was not built: two queries that each run on one worker and wait on the other would deadlock.
+
+| 100 sessions on four workers, results of 10 MB, one run each | Total, s | Collections of each holder, s |
+|---|--:|--:|
+| Before | 18.7 | 12.1 to 12.8 |
+| Counted, with permits of the usual size | 25.8 | 12.3 to 15.2 |
+| With sized permits | 14.7 | 4.1 to 5.5 |
+
+Other work loaded the machine, more so in the later runs.
+
+**Cost.** Short queries of over 256 KiB restart and wait for permits in a smaller burst than before. Queries with `max_query_attempts = 1` cannot restart, and are still bounded only per coordinator.
+
+**Test.** `SessionHeapTest.shortQueriesThatHoldLargePagesWaitForPermits` and `ExecutionEngineTest.batchesOfWaitingQueriesCountTowardGrowth` both failed with the counting turned off. `MemoryPoolTest` covers queries with permits.
+They replace the burst on nine workers of `KnownOverloadBugsTest`, which failed only intermittently, and passed in its one run with the fix. No test covers the size of the permits or of the windows.

@@ -97,6 +97,16 @@ final class QueryExecution implements QueryHandle {
     }
 
     @Override
+    public void markGrown() {
+        memory.markGrown();
+    }
+
+    @Override
+    public long getInFlightBytes() {
+        return memory.getInFlightBytes();
+    }
+
+    @Override
     public void cancelQuery(NyalaException cause) {
         markFailed(cause);
         fragments.forEach(FragmentExecution::stopTasks);

@@ -16,6 +16,14 @@ public interface QueryHandle {
         return new CompletableFuture<>();
     }
 
+    /** Declares that a permit covers the query's memory, which then no longer counts toward that of the short queries. */
+    default void markGrown() {}
+
+    /** Returns the sum of the query's InFlightMemory. */
+    default long getInFlightBytes() {
+        return 0;
+    }
+
     /** Stops every fragment and fails the completion future with cause, unless the query has already ended. */
     void cancelQuery(NyalaException cause);
 

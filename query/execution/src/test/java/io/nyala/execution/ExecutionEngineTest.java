@@ -24,9 +24,11 @@ import io.nyala.plan.SortKey;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -110,6 +112,29 @@ class ExecutionEngineTest {
                 .containsExactly(createRow(1_000_000L));
         assertThat(sink.getBatchCount(0)).isEqualTo(1);
         assertCancellable(handle, sink);
+    }
+
+    /** Each query waits for credit with a batch of 2 MB, and short queries may hold 16 MiB together. */
+    @Test
+    void batchesOfWaitingQueriesCountTowardGrowth() throws Exception {
+        Batch batch = Batch.fromRows(List.of(DataType.TEXT), Collections.nCopies(4000, createRow("x".repeat(500))));
+        PlanNode plan = new PlanNode.RemoteSource(1, List.of(engine.createColumn(DataType.TEXT)));
+        CollectingSink sink = new CollectingSink(1);
+        sink.setWritableFuture(new CompletableFuture<>());
+        List<QueryHandle> handles = Stream.generate(() -> {
+                    LocalExchange exchange = new LocalExchange();
+                    exchange.createSinkFactory().createSink().pushBatch(batch);
+                    return engine.getEngine()
+                            .startQuery(
+                                    List.of(TestEngine.assignPlan(plan, Map.of(1, exchange), sink, 1)),
+                                    TestEngine.CONTEXT);
+                })
+                .limit(10)
+                .toList();
+        CompletableFuture.anyOf(
+                        handles.stream().map(QueryHandle::getGrowthFuture).toArray(CompletableFuture<?>[]::new))
+                .get(60, TimeUnit.SECONDS);
+        handles.forEach(handle -> assertCancellable(handle, sink));
     }
 
     @Test

@@ -50,6 +50,7 @@ public final class Failures {
                 .setSqlState(cause.getSqlState().getCode())
                 .setMessage(cause.getMessage())
                 .setIsMemoryContention(isMemoryContention(cause))
+                .setInFlightBytes(cause instanceof MemoryContentionException error ? error.getInFlightBytes() : 0)
                 .setIsMissingEntry(cause instanceof MissingEntryException)
                 .setAfterSilence(isCausedBySilence(cause))
                 .setHint(Objects.requireNonNullElse(cause.getHint(), ""))
@@ -75,7 +76,7 @@ public final class Failures {
             return new MissingEntryException();
         }
         if (failure.getIsMemoryContention()) {
-            return new MemoryContentionException(failure.getMessage());
+            return new MemoryContentionException(failure.getMessage(), failure.getInFlightBytes());
         }
         String message = switch (failure.getKind()) {
             case NODE ->

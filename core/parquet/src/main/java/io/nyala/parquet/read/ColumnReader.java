@@ -279,6 +279,15 @@ public final class ColumnReader {
         return byteCount;
     }
 
+    /** Returns the size of the latest dictionaries and text pages. Vectors share those, so getRetainedBytes omits them. */
+    public long getDecodedBytes() {
+        long byteCount = 0;
+        for (LeafReader leaf : leaves) {
+            byteCount += leaf.buffers.dictionaryBytes + leaf.buffers.textPageBytes;
+        }
+        return byteCount;
+    }
+
     /** Returns a reader of the field at fieldIndex of this reader's struct type. */
     ColumnReader createFieldReader(int fieldIndex) {
         return new ColumnReader(column.selectField(type.getFieldName(fieldIndex)), type.getChildType(fieldIndex));

@@ -317,6 +317,8 @@ final class PageReader {
                         .readValues(count)
                         .toFlat());
         dictionary = new Dictionary(entries, nextPosition);
+        buffers.dictionaryBytes = entries.getRetainedBytes();
+        buffers.textPageBytes = 0;
     }
 
     /** @param levelBytes the length of the uncompressed prefix */
@@ -336,6 +338,7 @@ final class PageReader {
         // Text vectors refer to the page's array, so that array cannot be reused.
         boolean isRetained = converter.retainsBytes() && !usesDictionary(encoding);
         int paddedLength = targetLength + ByteCursor.PADDING_BYTES;
+        buffers.textPageBytes = isRetained ? paddedLength : 0;
         if (!isRetained
                 && codec == CompressionCodec.UNCOMPRESSED
                 && sourceLength == targetLength

@@ -18,6 +18,13 @@ final class ReadBuffers {
     ArrayPool pool = ArrayPool.UNPOOLED;
 
     long readByteCount;
+
+    /** The size of the latest dictionary's entries. */
+    long dictionaryBytes;
+
+    /** The length of the latest data page, if vectors refer to its array, and otherwise 0. */
+    int textPageBytes;
+
     private byte[] pageBytes = new byte[0];
 
     byte[] getPageBytes(int minLength) {

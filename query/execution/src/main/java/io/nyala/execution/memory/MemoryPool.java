@@ -140,6 +140,14 @@ public final class MemoryPool {
         changeAccounts(query, _ -> query.uncoveredPageBytes = byteCount);
     }
 
+    void addInFlightBytes(QueryMemory query, long deltaBytes) {
+        changeAccounts(query, _ -> query.inFlightBytes += deltaBytes);
+    }
+
+    void markGrown(QueryMemory query) {
+        changeAccounts(query, actions -> recordGrowth(query, actions));
+    }
+
     CompletableFuture<Void> enqueueWaiter(MemoryReservation reservation, long byteCount) {
         Waiter waiter = new Waiter(reservation, byteCount, new CompletableFuture<>());
         if (byteCount > reservation.query.account.limitBytes) {
@@ -227,17 +235,24 @@ public final class MemoryPool {
         if (query.isGrown || query.isShared) {
             return;
         }
-        long heldBytes = query.isClosed ? 0 : query.account.reservedBytes + query.uncoveredPageBytes;
+        long heldBytes =
+                query.isClosed ? 0 : query.account.reservedBytes + query.uncoveredPageBytes + query.inFlightBytes;
         long deltaBytes = heldBytes - query.ungrownBytes;
-        query.isGrown = query.peakBytes > Math.max(MIN_NOTABLE_BYTES, account.limitBytes / NOTABLE_SHARE_DIVISOR)
+        ungrownBytes += deltaBytes;
+        query.ungrownBytes = heldBytes;
+        if (query.peakBytes > Math.max(MIN_NOTABLE_BYTES, account.limitBytes / NOTABLE_SHARE_DIVISOR)
                 || (deltaBytes > 0
                         && heldBytes >= MIN_GROWN_BYTES
-                        && ungrownBytes + deltaBytes > account.limitBytes / UNGROWN_SHARE_DIVISOR);
-        ungrownBytes += query.isGrown ? -query.ungrownBytes : deltaBytes;
-        query.ungrownBytes = query.isGrown ? 0 : heldBytes;
-        if (query.isGrown) {
-            actions.add(() -> query.growthFuture.complete(null));
+                        && ungrownBytes > account.limitBytes / UNGROWN_SHARE_DIVISOR)) {
+            recordGrowth(query, actions);
         }
+    }
+
+    private void recordGrowth(QueryMemory query, List<Runnable> actions) {
+        ungrownBytes -= query.ungrownBytes;
+        query.ungrownBytes = 0;
+        query.isGrown = true;
+        actions.add(() -> query.growthFuture.complete(null));
     }
 
     private void chargeReservation(MemoryReservation reservation) {

@@ -25,6 +25,9 @@ public final class QueryMemory implements AutoCloseable {
     long peakBytes;
     /** The bytes that PageAllowance holds outside the account. */
     long uncoveredPageBytes;
+    /** The sum of the query's InFlightMemory. */
+    long inFlightBytes;
+
     /** What the query holds in all, until it has grown. */
     long ungrownBytes;
 
@@ -133,6 +136,17 @@ public final class QueryMemory implements AutoCloseable {
      */
     public CompletableFuture<Void> getGrowthFuture() {
         return growthFuture;
+    }
+
+    /** Completes getGrowthFuture now, so that this query's memory does not make smaller queries count as grown. */
+    public void markGrown() {
+        pool.markGrown(this);
+    }
+
+    public long getInFlightBytes() {
+        synchronized (pool) {
+            return inFlightBytes;
+        }
     }
 
     public long getPeakBytes() {

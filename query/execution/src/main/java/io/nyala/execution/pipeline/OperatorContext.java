@@ -1,5 +1,6 @@
 package io.nyala.execution.pipeline;
 
+import io.nyala.execution.memory.InFlightMemory;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.memory.ReadBudget;
@@ -17,6 +18,8 @@ public interface OperatorContext {
 
     /** Returns an empty reservation. The end of the query releases whatever is still reserved. */
     MemoryReservation createReservation();
+
+    InFlightMemory createInFlightMemory();
 
     PageAllowance getPageAllowance();
 

@@ -2,9 +2,11 @@ package io.nyala.execution.pipeline;
 
 import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
+import io.nyala.execution.memory.InFlightMemory;
 import io.nyala.execution.task.Task;
 import io.nyala.execution.task.TaskGroup;
 import io.nyala.vector.Batch;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,12 @@ final class PipelineTask extends Task {
 
     /** For each stage, the rest of an oversized batch that it has emitted. */
     private final @Nullable BatchSplitter[] splitters;
+
+    /** For each stage, its last batch in the current time slice. */
+    private final @Nullable Batch[] lastBatches;
+
+    /** The largest batch. It stands for what the stages keep of it, and for its copy that waits for a receiver or a disk. */
+    private final InFlightMemory batchMemory;
 
     private @Nullable Source source;
     private @Nullable Sink sink;
@@ -46,10 +54,23 @@ final class PipelineTask extends Task {
         this.sinkStatistics = sinkStatistics;
         this.operators = new Operator[pipeline.stages.size()];
         this.splitters = new BatchSplitter[operators.length + 1];
+        this.lastBatches = new Batch[operators.length + 1];
+        this.batchMemory = new InFlightMemory(pipeline.memory);
     }
 
     @Override
     protected @Nullable CompletableFuture<?> runUntil(long deadlineNanos) {
+        CompletableFuture<?> future = runSteps(deadlineNanos);
+        if (future != null && !pipeline.memory.getGrowthFuture().isDone()) {
+            for (Batch batch : lastBatches) {
+                batchMemory.recordBytes(batch == null ? 0 : Batches.getOwnedBytes(batch));
+            }
+        }
+        Arrays.fill(lastBatches, null);
+        return future;
+    }
+
+    private @Nullable CompletableFuture<?> runSteps(long deadlineNanos) {
         stepStartNanos = System.nanoTime();
         while (firstLiveStage <= operators.length && !sinkFactory.isSatisfied()) {
             CompletableFuture<?> future = pipeline.memory.getRevocationFuture();
@@ -86,6 +107,7 @@ final class PipelineTask extends Task {
             hasReadRow = false;
             pipeline.memory.addActiveInstances(-1);
         }
+        batchMemory.close();
         try (Source _ = source;
                 Sink _ = sink) {
             source = null;
@@ -187,6 +209,7 @@ final class PipelineTask extends Task {
         if (batch.rowCount() == 0) {
             return Pipeline.READY;
         }
+        lastBatches[currentStage] = batch;
         producerStatistics.recordOutput(batch.rowCount(), Batches.getNominalBytes(batch));
         if (currentStage < operators.length) {
             Operator operator = operators[currentStage];

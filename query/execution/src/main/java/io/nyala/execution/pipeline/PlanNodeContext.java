@@ -1,5 +1,6 @@
 package io.nyala.execution.pipeline;
 
+import io.nyala.execution.memory.InFlightMemory;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.memory.QueryMemory;
@@ -62,6 +63,11 @@ public record PlanNodeContext(
     @Override
     public MemoryReservation createReservation() {
         return parent == null ? memory.createReservation(operatorName) : parent.createChild();
+    }
+
+    @Override
+    public InFlightMemory createInFlightMemory() {
+        return new InFlightMemory(memory);
     }
 
     @Override

@@ -206,6 +206,14 @@ final class RowGroupScanner {
         return byteCount;
     }
 
+    long getDecodedBytes() {
+        long byteCount = 0;
+        for (ScanColumnSource column : columns) {
+            byteCount += column.getDecodedBytes();
+        }
+        return byteCount;
+    }
+
     void reportCounters(OperatorContext context) {
         context.addToCounter("rows examined", examinedRowCount);
         context.addToCounter(

@@ -176,6 +176,10 @@ final class ScanColumnSource {
         return reader == null ? 0 : reader.getRetainedBytes();
     }
 
+    long getDecodedBytes() {
+        return reader == null ? 0 : reader.getDecodedBytes();
+    }
+
     /** Bounds outside the range are unknown. */
     private boolean isRangeProven(RowGroup rowGroup) {
         ValueBounds bounds = getReader().getBounds(rowGroup);

@@ -2,6 +2,7 @@ package io.nyala.execution.scan;
 
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
+import io.nyala.execution.memory.InFlightMemory;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.OperatorContext;
@@ -35,6 +36,7 @@ final class ScanSource implements Source {
     private final ScanProgram program;
     private final OperatorContext context;
     private final ArrayPool pool = new ArrayPool();
+    private final InFlightMemory decodedPages;
     private @Nullable RowGroupScanner scanner;
     private @Nullable MemoryReservation reservation;
     private @Nullable ScanPiece piece;
@@ -63,6 +65,7 @@ final class ScanSource implements Source {
         this.store = store;
         this.program = program;
         this.context = context;
+        this.decodedPages = context.createInFlightMemory();
     }
 
     @Override
@@ -123,6 +126,7 @@ final class ScanSource implements Source {
             reservation.close();
         }
         setAllowanceBytes(0);
+        decodedPages.close();
         if (scanner != null) {
             scanner.reportCounters(context);
         }
@@ -248,6 +252,7 @@ final class ScanSource implements Source {
         if (reservation == null) {
             return;
         }
+        decodedPages.recordBytes(getScanner().getDecodedBytes());
         long pageBytes = getScanner().getRetainedBytes();
         if (pageBytes > grantedBytes) {
             grantedBytes = Math.max(MIN_GRANTED_BYTES, reservation.reserveUpTo(pageBytes));

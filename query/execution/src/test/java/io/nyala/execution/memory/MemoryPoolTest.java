@@ -29,6 +29,23 @@ class MemoryPoolTest {
     }
 
     @Test
+    void memoryInFlightCountsTowardGrowthUntilAPermitCoversIt() {
+        QueryMemory third = pool.registerQuery(MEBIBYTE, _ -> failedQueries.add("third"));
+        new InFlightMemory(first).recordBytes(20 * MEBIBYTE);
+        first.markGrown();
+        try (InFlightMemory released = new InFlightMemory(second)) {
+            released.recordBytes(20 * MEBIBYTE);
+        }
+        new InFlightMemory(second).recordBytes(20 * MEBIBYTE);
+        assertThat(second.getGrowthFuture()).isNotDone();
+
+        new InFlightMemory(third).recordBytes(6 * MEBIBYTE);
+        assertThat(third.getGrowthFuture()).isDone();
+        assertThat(pool.getReservedBytes()).isZero();
+        assertThat(failedQueries).isEmpty();
+    }
+
+    @Test
     void smallQueryEvictsTheLargestOnce() {
         MemoryReservation largeReservation = first.createReservation("Sort");
         largeReservation.setBytes(85 * MEBIBYTE);

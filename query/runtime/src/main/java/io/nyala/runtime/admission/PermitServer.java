@@ -27,6 +27,9 @@ public final class PermitServer {
     /** A waiting request is answered after this long at the latest, so that its sender can tell a queue from a fault. */
     static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+    /** A query can grow at its first page, which is then copied to a batch, and that batch is encoded. */
+    private static final int IN_FLIGHT_COPY_COUNT = 3;
+
     /** A coordinator's hold on a permit. It ends with the connection, so a coordinator that has gone holds nothing. */
     private record Hold(CompletableFuture<Void> grantFuture, List<Registration> registrations) {}
 
@@ -66,9 +69,10 @@ public final class PermitServer {
         CompletableFuture<?> endFuture = CompletableFuture.completedFuture(null);
         try {
             if (!acquireWithoutWaiting(resources, stateBytes)) {
-                throw createRefusal();
+                throw createRefusal(0);
             }
             QueryHandle handle = starter.get();
+            handle.markGrown();
             endFuture = handle.getCompletionFuture();
             return handle;
         } finally {
@@ -103,13 +107,15 @@ public final class PermitServer {
         ResourceRequest resources = shortRequest.toBuilder()
                 .setPermitId(ThreadLocalRandom.current().nextLong())
                 .build();
-        if (acquireWithoutWaiting(resources, 0)) {
+        long inFlightBytes = IN_FLIGHT_COPY_COUNT * handle.getInFlightBytes();
+        if (acquireWithoutWaiting(resources, inFlightBytes)) {
             handle.getCompletionFuture().whenComplete((_, _) -> queue.releasePermit(resources.getPermitId()));
         } else {
             queue.releasePermit(resources.getPermitId());
-            handle.markFailed(createRefusal());
+            MemoryContentionException refusal = createRefusal(inFlightBytes);
+            handle.markFailed(refusal);
             // The caller is an operator, which may hold its own locks.
-            transport.getControlLoop().execute(() -> handle.cancelQuery(createRefusal()));
+            transport.getControlLoop().execute(() -> handle.cancelQuery(refusal));
         }
     }
 
@@ -120,8 +126,9 @@ public final class PermitServer {
                 .isDone();
     }
 
-    private static MemoryContentionException createRefusal() {
-        return new MemoryContentionException("out of memory: no permit for another large query is available");
+    private static MemoryContentionException createRefusal(long inFlightBytes) {
+        return new MemoryContentionException(
+                "out of memory: no permit for another large query is available", inFlightBytes);
     }
 
     private void receiveAcquire(InboundMessage message) {

@@ -72,14 +72,15 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
         return new QueryCost(rowCount, expressionRowCount, fragmentStateBytes);
     }
 
-    /** Returns the estimated state on a node that runs fragmentIds. nodeCounts gives the nodes of a fragment id. */
+    /** Returns the estimated state and in_flight_bytes on a node that runs fragmentIds. nodeCounts gives the nodes of a fragment id. */
     public static long computeNodeBytes(
             ResourceRequest resources, List<Integer> fragmentIds, IntUnaryOperator nodeCounts) {
         long byteCount = fragmentIds.stream()
                 .mapToLong(
                         fragmentId -> resources.getFragmentStateBytes(fragmentId) / nodeCounts.applyAsInt(fragmentId))
                 .sum();
-        return resources.getMemoryLimitBytes() == 0 ? byteCount : Math.min(byteCount, resources.getMemoryLimitBytes());
+        long limitBytes = resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes();
+        return Math.min(byteCount, limitBytes) + resources.getInFlightBytes();
     }
 
     /**

@@ -64,8 +64,12 @@ public record WorkerMemory(
                 .collect(Collectors.toMap(MemoryQuota::getName, MemoryQuota::getUsedBytes));
     }
 
-    /** The queries that run on this worker divide the quota of the inboxes. Their receivers are assumed to be alike. */
-    public ExchangeMemory createExchangeMemory(IntSupplier queryCount) {
+    /**
+     * The attempts on this worker divide the quota of the inboxes. Their receivers are assumed to be alike.
+     *
+     * @param attemptCount includes the attempts that have finished but not delivered their output, whose frames are still here
+     */
+    public ExchangeMemory createExchangeMemory(IntSupplier attemptCount) {
         return new ExchangeMemory() {
             @Override
             public void addBytes(long deltaBytes) {
@@ -74,7 +78,7 @@ public record WorkerMemory(
 
             @Override
             public long getInboxBytes() {
-                return Math.min(inboxes.getLimitBytes() / (1 + queryCount.getAsInt()), MAX_INBOX_BYTES);
+                return Math.min(inboxes.getLimitBytes() / Math.max(1, attemptCount.getAsInt()), MAX_INBOX_BYTES);
             }
         };
     }

@@ -24,6 +24,7 @@ import io.nyala.runtime.schedule.Participant;
 import io.nyala.runtime.schedule.Schedule;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.RoleLimit;
+import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.HashMap;
 import java.util.List;
@@ -101,10 +102,13 @@ final class AdmittedQuery {
                     slot.getGrantFuture(),
                     slot::getQueueReason,
                     Math.min(QUEUE_POLL_NANOS * (1 + services.queuedCount().get()), MAX_QUEUE_POLL_NANOS));
+            long inFlightBytes = 0;
             for (int restartCount = 0; ; restartCount++) {
                 try {
-                    QueryResult result = runAttempts(request.withResources(
-                            GroupRequests.addGroup(cost.createRequest(role, admission, isRestartable), group)));
+                    ResourceRequest resources = cost.createRequest(role, admission, isRestartable).toBuilder()
+                            .setInFlightBytes(inFlightBytes)
+                            .build();
+                    QueryResult result = runAttempts(request.withResources(GroupRequests.addGroup(resources, group)));
                     slot.recordDelay(result.profile().getMaxStarvedNanos());
                     awaitSpool(result);
                     return result;
@@ -113,6 +117,7 @@ final class AdmittedQuery {
                         throw e;
                     }
                     admission = PermitServer.isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;
+                    inFlightBytes = Math.max(inFlightBytes, e.getInFlightBytes());
                     slot.markLarge();
                 }
             }

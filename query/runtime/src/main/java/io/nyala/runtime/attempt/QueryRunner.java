@@ -94,7 +94,7 @@ public final class QueryRunner {
                         assignment,
                         () -> engine.startQuery(
                                 attachCache(fragments, assignment), assignment.context(), getShare(assignment))),
-                new ExchangeService(transport, memory.createExchangeMemory(engine::getRunningQueryCount)),
+                new ExchangeService(transport, memory.createExchangeMemory(this::getHostedAttemptCount)),
                 this::recordDemand,
                 Thread::startVirtualThread,
                 fileStore));

@@ -190,6 +190,28 @@ class SessionHeapTest {
         assertThat(cluster.executeSql(0, "SELECT * FROM notes")).hasSize(2000);
     }
 
+    /**
+     * The queries are estimated as short and never end, and each holds 6 MB of text pages. A worker that scans for many
+     * coordinators has no other bound on their number than its permits.
+     */
+    @Test
+    void shortQueriesThatHoldLargePagesWaitForPermits() throws Exception {
+        cluster.executeSql(0, """
+                CREATE TABLE pages AS SELECT 1000000000000 + id AS n, %s FROM generate_series(1, 1500) id;
+                GRANT SELECT ON pages TO analyst""".formatted(joinParts(6, ", ", "repeat(md5(id::text), 20) AS c%d")));
+        String sql = "SELECT max(step) FROM pages, generate_series(1, n) step WHERE "
+                + joinParts(6, " AND ", "c%d NOT LIKE '%%x%%'");
+        connections.forEach(connection -> {
+            var _ = QueryCluster.startQuery(connection, sql);
+        });
+
+        waitUntil(
+                "three quarters of the queries wait", () -> countSessions("state = 'queued'") >= SESSION_COUNT * 3 / 4);
+        waitUntil("the heap holds less than 150 MiB more", () -> measureLiveHeap() - idleHeapBytes < 150 << 20);
+        assertThat(cluster.executeSql(0, "SELECT count(*) FROM notes WHERE id % 2 = 0"))
+                .containsExactly(List.of("1000"));
+    }
+
     /** Batches on their way to the spool's file, and records on their way to the history, are uncharged for a moment. */
     private void checkHeap() {
         waitUntil("each session holds less than %d uncharged bytes".formatted(MAX_UNCHARGED_BYTES_PER_SESSION), () -> {
