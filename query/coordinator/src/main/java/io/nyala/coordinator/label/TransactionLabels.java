@@ -228,6 +228,7 @@ public final class TransactionLabels {
         if (statements.stream().allMatch(statement -> statement.label.isEmpty())) {
             return List.of();
         }
+        statements.forEach(WriteStatement::stretchDigests);
         Set<Integer> rewrittenIds = findRewrittenIds();
         if (statements.stream().allMatch(TransactionLabels::isLoadOrCreation)) {
             // A run that finds no new file must not use up the label. Beside other writes it may be their repetition.

@@ -103,6 +103,9 @@ public final class WriteStatement {
 
     private @Nullable Runnable digestComputation;
 
+    /** Whether the statement may have a password, and stretchDigests has not run. */
+    private boolean needsStretching;
+
     public WriteStatement(
             ParsedStatement parsed, Parameters parameters, SessionSettings settings, Set<Integer> readTableIds) {
         Statement statement = parsed.statement();
@@ -119,14 +122,14 @@ public final class WriteStatement {
         importsNewFiles = statement instanceof Statement.Alter alter
                 && alter.actions().stream()
                         .allMatch(action -> action instanceof AlterAction.ImportFiles files && files.isNewOnly());
+        needsStretching = statement instanceof Statement.CreateRole || statement instanceof Statement.AlterRole;
         digestComputation = () -> {
             String roleName = settings.getRoleName();
             ByteString tokens = encodeTokens(parsed, parameters);
             boolean appliesToRole = statement instanceof Statement.AlterDefaultPrivileges;
             // "$user" stays unresolved, since its schema may exist in only one of two executions.
-            textDigest =
-                    hashTokens(statement, tokens, appliesToRole ? List.of(roleName) : settings.getSearchPath("$user"));
-            tokenDigest = appliesToRole ? textDigest : hashTokens(statement, tokens, List.of());
+            textDigest = hashTokens(tokens, appliesToRole ? List.of(roleName) : settings.getSearchPath("$user"));
+            tokenDigest = appliesToRole ? textDigest : hashTokens(tokens, List.of());
             ZoneId zone = settings.getZone();
             Map<String, String> customValues = listCustomValues(settings);
             contextHasher = utcId -> ContentDigest.hashFields(
@@ -142,6 +145,15 @@ public final class WriteStatement {
             digestComputation.run();
         }
         digestComputation = null;
+    }
+
+    /** Must precede a use of the digests in a label, which must not make guessing a password cheaper than its verifier. */
+    void stretchDigests() {
+        if (needsStretching) {
+            needsStretching = false;
+            textDigest = ScramVerifier.stretchDigest(textDigest, label);
+            tokenDigest = ScramVerifier.stretchDigest(tokenDigest, label);
+        }
     }
 
     /** A statement without any target counts as permanent, since it may have skipped a permanent object. */
@@ -274,13 +286,9 @@ public final class WriteStatement {
         return writer.toBytes();
     }
 
-    /** @param scope the names of the schemas or the role to which statement applies if it names none */
-    private long hashTokens(Statement statement, ByteString tokens, List<String> scope) {
-        long digest = ContentDigest.hashBytes(
+    /** @param scope the names of the schemas or the role to which the statement applies if it names none */
+    private static long hashTokens(ByteString tokens, List<String> scope) {
+        return ContentDigest.hashBytes(
                 new BinaryWriter().writeFields(scope).toBytes().concat(tokens));
-        // The metadata stores a hash of the result, which must not make guessing a password cheaper than its verifier.
-        return statement instanceof Statement.CreateRole || statement instanceof Statement.AlterRole
-                ? ScramVerifier.stretchDigest(digest, label)
-                : digest;
     }
 }
