@@ -44,6 +44,9 @@ public final class UseRollups implements OptimizerRule {
     private final PlanningState state;
     private final DerivedData derivedData;
 
+    /** The results of containsCandidate, which would otherwise visit a node once for each aggregate above it. */
+    private final IdentityHashMap<PlanNode, Boolean> containsCandidateByNode = new IdentityHashMap<>();
+
     private record Candidate(FactPath path, Rollup rollup, int reductionLog2, double savedRowCount) {}
 
     public UseRollups(PlanningState state) {
@@ -60,7 +63,7 @@ public final class UseRollups implements OptimizerRule {
     }
 
     private PlanNode rewriteAggregate(Aggregate aggregate) {
-        if (!PlanTraversal.containsNode(aggregate, node -> node instanceof TableScan scan && isCandidate(scan))) {
+        if (!containsCandidate(aggregate)) {
             return aggregate;
         }
         Project results = AggregateRollup.splitAverages(aggregate, state.context());
@@ -175,6 +178,18 @@ public final class UseRollups implements OptimizerRule {
                 && !second.isExternal()
                 && !second.isTemporary()
                 && second.getStatistics().rowCount() <= first.getStatistics().rowCount();
+    }
+
+    private boolean containsCandidate(PlanNode node) {
+        Boolean result = containsCandidateByNode.get(node);
+        if (result == null) {
+            result = node instanceof TableScan scan && isCandidate(scan);
+            for (PlanNode input : node.getInputs()) {
+                result = result || containsCandidate(input);
+            }
+            containsCandidateByNode.put(node, result);
+        }
+        return result;
     }
 
     private boolean isCandidate(TableScan scan) {
