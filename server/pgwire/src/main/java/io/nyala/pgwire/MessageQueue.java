@@ -92,7 +92,7 @@ final class MessageQueue {
         return requestNanos;
     }
 
-    /** Returns a System.nanoTime value before which a client that awaits each response had not sent the last message taken. */
+    /** Returns a System.nanoTime value at which the last message taken had not arrived yet. */
     long getEarliestSendNanos() {
         return earliestSendNanos;
     }
@@ -208,7 +208,7 @@ final class MessageQueue {
             copyProbeIntervalNanos = FIRST_COPY_PROBE_INTERVAL.toNanos();
         }
         requestNanos = arrival.receivedNanos();
-        earliestSendNanos = arrival.previousReadNanos();
+        earliestSendNanos = arrival.earliestSendNanos();
         return arrival.message();
     }
 
@@ -218,7 +218,7 @@ final class MessageQueue {
         if (receiver.awaitInput(timeout)) {
             MessageReceiver.Arrival arrival = receiver.receiveMessage(() -> {});
             requestNanos = arrival.receivedNanos();
-            earliestSendNanos = arrival.previousReadNanos();
+            earliestSendNanos = arrival.earliestSendNanos();
             message = arrival.message();
             waitTimer.finishWait();
         }

@@ -23,24 +23,30 @@ final class MessageReceiver {
 
     /**
      * @param receivedNanos a System.nanoTime value, which is the same for all messages of one socket read
-     * @param previousReadNanos that of the read before
+     * @param earliestSendNanos one at which the message had not arrived yet, and so neither had a close of the connection
      */
-    record Arrival(FrontendMessage message, long receivedNanos, long previousReadNanos) {}
+    record Arrival(FrontendMessage message, long receivedNanos, long earliestSendNanos) {}
 
     private final Socket socket;
     private final MessageMemory memory;
-    private final InputStream input;
+    private final InputStream plainInput;
+    private final SocketBuffer input;
     private final MessageDecoder decoder;
     private final AtomicLong silenceCount = new AtomicLong();
     private long lastReadNanos = System.nanoTime();
-    private long previousReadNanos = lastReadNanos;
+
+    /** When the input was last seen to be empty after a whole message. A read proves nothing: its bytes may be old. */
+    private long emptyNanos = lastReadNanos;
+
     private volatile boolean hasInputEnded;
     private volatile boolean hasReceivedTerminate;
 
-    MessageReceiver(Socket socket, MessageMemory memory) throws IOException {
+    /** @param plainSocket the one below socket if that has TLS, and otherwise socket */
+    MessageReceiver(Socket socket, Socket plainSocket, MessageMemory memory) throws IOException {
         this.memory = memory;
         this.socket = socket;
-        input = new BufferedInputStream(new TimedInputStream(socket.getInputStream()), SOCKET_BUFFER_BYTES);
+        plainInput = plainSocket.getInputStream();
+        input = new SocketBuffer(new TimedInputStream(socket.getInputStream()));
         decoder = new MessageDecoder(input);
     }
 
@@ -96,7 +102,14 @@ final class MessageReceiver {
                 setReadTimeout(Duration.ZERO);
             }
             hasReceivedTerminate = message.getType() == 'X';
-            return new Arrival(message, lastReadNanos, previousReadNanos);
+            Arrival arrival = new Arrival(message, lastReadNanos, emptyNanos);
+            if (input.isEmpty()) {
+                long nowNanos = System.nanoTime();
+                if (input.available() == 0 && plainInput.available() == 0) {
+                    emptyNanos = nowNanos;
+                }
+            }
+            return arrival;
         } catch (IOException e) {
             throw ConnectionException.ofLostConnection();
         } catch (OutOfMemoryError e) {
@@ -120,6 +133,17 @@ final class MessageReceiver {
         }
     }
 
+    private static final class SocketBuffer extends BufferedInputStream {
+        SocketBuffer(InputStream source) {
+            super(source, SOCKET_BUFFER_BYTES);
+        }
+
+        /** Unlike available, this makes no system call. */
+        boolean isEmpty() {
+            return pos == count;
+        }
+    }
+
     private final class TimedInputStream extends FilterInputStream {
         TimedInputStream(InputStream source) {
             super(source);
@@ -132,7 +156,6 @@ final class MessageReceiver {
             if (nowNanos - lastReadNanos >= MIN_SILENCE.toNanos()) {
                 silenceCount.incrementAndGet();
             }
-            previousReadNanos = lastReadNanos;
             lastReadNanos = nowNanos;
             hasInputEnded = byteCount < 0;
             return byteCount;

@@ -78,7 +78,7 @@ final class PgConnection {
                 Optional<StartupHandler.Login> login = startupHandler.authenticateClient(request, writer);
                 authentication.complete(true);
                 if (login.isPresent()) {
-                    runSession(login.get(), new MessageReceiver(request.socket(), messageMemory), writer);
+                    runSession(login.get(), new MessageReceiver(request.socket(), plainSocket, messageMemory), writer);
                 }
             } catch (RuntimeException e) {
                 writer.writeError("FATAL", QueryProtocol.toClientError(e));

@@ -7,9 +7,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MessageQueueTest {
     private static final byte[] EMPTY_QUERY = {'Q', 0, 0, 0, 5, 0};
@@ -28,7 +31,7 @@ class MessageQueueTest {
                 Socket server = listener.accept()) {
             CompletableFuture<String> firstProberName = new CompletableFuture<>();
             MessageQueue queue = new MessageQueue(
-                    new MessageReceiver(server, new MessageMemory(null)),
+                    new MessageReceiver(server, server, new MessageMemory(null)),
                     new SharedTimer(MessageQueue.READ_AHEAD_DELAY),
                     () -> firstProberName.complete("prober"),
                     () -> firstProberName.complete("copyProber"));
@@ -42,6 +45,34 @@ class MessageQueueTest {
             } finally {
                 queue.failQueue(ConnectionException.ofLostConnection());
             }
+        }
+    }
+
+    /** The whole input has arrived before the first read, as after a pause, so no read shows that the client is connected. */
+    @ParameterizedTest
+    @CsvSource({"1, 40000", "4000, 1"})
+    void readOfBufferedInputDoesNotAdvanceTheSendTime(int messageCount, int bodyLength) throws IOException {
+        ByteBuffer input = ByteBuffer.allocate(messageCount * (5 + bodyLength));
+        while (input.hasRemaining()) {
+            input.put((byte) 'Q').putInt(4 + bodyLength).put(new byte[bodyLength]);
+        }
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                Socket client = new Socket(listener.getInetAddress(), listener.getLocalPort());
+                Socket server = listener.accept()) {
+            MessageReceiver receiver = new MessageReceiver(server, server, new MessageMemory(null));
+            client.getOutputStream().write(input.array());
+            while (server.getInputStream().available() < input.capacity()) {
+                Thread.onSpinWait();
+            }
+            long sentNanos = System.nanoTime();
+
+            for (int index = 0; index < messageCount; index++) {
+                assertThat(receiver.receiveMessage(() -> {}).earliestSendNanos())
+                        .isLessThan(sentNanos);
+            }
+
+            client.getOutputStream().write(EMPTY_QUERY);
+            assertThat(receiver.receiveMessage(() -> {}).earliestSendNanos()).isGreaterThan(sentNanos);
         }
     }
 }

@@ -32,7 +32,7 @@ class WireChannelTest {
             client.connect(listener.getLocalSocketAddress());
             server = listener.accept();
         }
-        receiver = new MessageReceiver(server, new MessageMemory(null));
+        receiver = new MessageReceiver(server, server, new MessageMemory(null));
         Thread.sleep(MessageReceiver.MIN_SILENCE);
         client.getOutputStream().write(SYNC);
         receiver.receiveMessage(() -> {});
