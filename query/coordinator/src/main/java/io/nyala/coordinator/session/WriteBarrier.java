@@ -51,7 +51,8 @@ final class WriteBarrier {
         }
         SessionSettings settings = session.getSettings();
         ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
-        if ((isPassed && !needsRenewal(transaction, parsed)) || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+        if ((isPassed && (!isExpired(transaction) || mayBeBuffered(parsed)))
+                || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
             return;
         }
         boolean pinsSnapshot = transaction.getPinnedSnapshot() == null
@@ -61,6 +62,19 @@ final class WriteBarrier {
         } else if (pinsSnapshot) {
             overdueVersion = session.getServices().metadata().waitForOverdueCommits(BACKGROUND_TIMEOUT);
         }
+    }
+
+    /** Returns whether the barrier was passed again, so that insert needs a new snapshot. */
+    boolean renewIfExpired(Session session, Statement.Insert insert) {
+        Transaction transaction = session.getTransaction();
+        boolean needsRenewal = lastTransaction.refersTo(transaction)
+                && isPassed
+                && isExpired(transaction)
+                && isPermanentWrite(insert, session);
+        if (needsRenewal) {
+            passBarrier(session);
+        }
+        return needsRenewal;
     }
 
     private void passBarrier(Session session) {
@@ -84,13 +98,16 @@ final class WriteBarrier {
         passedNanos = System.nanoTime();
     }
 
-    /** A pinned snapshot cannot advance, and a buffered INSERT reads nothing and needs no catalog before its commit. */
-    private boolean needsRenewal(Transaction transaction, @Nullable ParsedStatement parsed) {
-        return System.nanoTime() - passedNanos >= VALIDITY.toNanos()
-                && transaction.getPinnedSnapshot() == null
-                && parsed != null
-                && !(parsed.statement() instanceof Statement.Insert insert
-                        && insert.source().body() instanceof Query.ValuesList);
+    /** A pinned snapshot cannot advance. */
+    private boolean isExpired(Transaction transaction) {
+        return System.nanoTime() - passedNanos >= VALIDITY.toNanos() && transaction.getPinnedSnapshot() == null;
+    }
+
+    /** A buffered INSERT reads nothing, and needs no catalog before its commit. One that is not buffered calls renewIfExpired. */
+    private static boolean mayBeBuffered(@Nullable ParsedStatement parsed) {
+        return parsed != null
+                && parsed.statement() instanceof Statement.Insert insert
+                && insert.source().body() instanceof Query.ValuesList;
     }
 
     /** COPY reads nothing, CALL must work while witnesses are lost, and the statement that EXECUTE names passes the barrier itself. */

@@ -3,6 +3,7 @@ package io.nyala.coordinator.session;
 import static io.nyala.coordinator.session.FakeServices.createFake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
@@ -167,6 +168,26 @@ class SessionVisibilityTest {
         runScript("DROP TABLE IF EXISTS t");
 
         assertThat(requestedVersions).last().isEqualTo(7L);
+    }
+
+    /** The fake services cannot run a query, so the statements fail after they have taken their snapshot. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INSERT INTO t VALUES (1) | 2
+            INSERT INTO t VALUES ((SELECT count(*) FROM t)) | 7
+            INSERT INTO t WITH c AS (TABLE t) VALUES ((TABLE c)) | 7
+            INSERT OVERWRITE t VALUES (1) | 7
+            """)
+    void onlyABufferedInsertOmitsTheRenewalOfTheBarrier(String sql, long expectedVersion) throws InterruptedException {
+        localSnapshot = createSnapshot(2, CREATE_TABLE);
+        fenceResult = CompletableFuture.completedFuture(localSnapshot);
+        runScript("BEGIN; DROP TABLE IF EXISTS u");
+        overdueVersion = 7;
+        Thread.sleep(WriteBarrier.VALIDITY);
+
+        Throwable error = catchThrowable(() -> runScript(sql));
+
+        assertThat(requestedVersions).as("after %s", error).last().isEqualTo(expectedVersion);
     }
 
     /** Under REPEATABLE READ the description takes the snapshot on which the write later runs. */
