@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -100,7 +101,7 @@ class TransactionPairTest {
 
     private static LocalCluster cluster;
 
-    private final Map<Pair, Outcome> serialOutcomes = new ConcurrentHashMap<>();
+    private static final Map<Pair, Outcome> serialOutcomes = new ConcurrentHashMap<>();
 
     private record Pair(TransactionKind first, TransactionKind second) {}
 
@@ -165,9 +166,10 @@ class TransactionPairTest {
                 .containsOnly(Change.Request.class.getPermittedSubclasses());
     }
 
-    @Test
-    void twoCommittedTransactionsMatchASerialOrder() throws InterruptedException {
-        List<Pair> pairs = combineKinds(List.of(TransactionKind.values()), List.of(TransactionKind.values()));
+    @ParameterizedTest
+    @EnumSource
+    void twoCommittedTransactionsMatchASerialOrder(TransactionKind first) throws InterruptedException {
+        List<Pair> pairs = combineKinds(List.of(first), List.of(TransactionKind.values()));
         // REVOKE ... ON ALL TABLES applies to the tables of its snapshot, as in PostgreSQL.
         pairs.remove(new Pair(REVOKE_FROM_READER, CREATE_TABLE));
 
@@ -263,12 +265,12 @@ class TransactionPairTest {
     private static <T> List<String> findViolations(List<T> subjects, Check<T> check) throws InterruptedException {
         List<String> violations = Collections.synchronizedList(new ArrayList<>());
         List<Thread> threads = new ArrayList<>();
+        AtomicInteger nextIndex = new AtomicInteger();
         for (int threadIndex = 0; threadIndex < THREAD_COUNT; threadIndex++) {
-            int firstIndex = threadIndex;
             threads.add(Thread.ofPlatform().start(() -> {
-                int index = firstIndex;
+                int index = nextIndex.getAndIncrement();
                 try (Sessions sessions = new Sessions()) {
-                    for (; index < subjects.size(); index += THREAD_COUNT) {
+                    for (; index < subjects.size(); index = nextIndex.getAndIncrement()) {
                         check.addViolations(sessions, subjects.get(index), violations);
                     }
                 } catch (SQLException | RuntimeException | AssertionError e) {
@@ -282,7 +284,7 @@ class TransactionPairTest {
         return violations;
     }
 
-    private Outcome getSerialOutcome(Sessions sessions, Pair pair) throws SQLException {
+    private static Outcome getSerialOutcome(Sessions sessions, Pair pair) throws SQLException {
         Outcome outcome = serialOutcomes.get(pair);
         if (outcome == null) {
             outcome = runPair(sessions, pair, false);
