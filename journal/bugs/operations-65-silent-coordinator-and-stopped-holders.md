@@ -1,4 +1,4 @@
-# operations-65: the stopped holders of a silent coordinator's temporary file can be removed (partly fixed)
+# operations-65: the stopped holders of a silent coordinator's temporary file can be removed
 
 **Found by** the model that fixed [operations-54](operations-54-removal-of-stopped-temporary-holders.md).
 
@@ -15,7 +15,13 @@ unless that one is removed first or in the same commit. A worker reports its fir
 
 **Cost.** The refusal also applies if the coordinator has crashed, and whichever workers hold the files. Two stopped workers with temporary tables must be removed in one transaction.
 
-**What is left.** A leader that has never had a report from the silent worker, as after a restart of the catalog, allows the removal. So does one that still hears a worker which the removing one cannot reach.
-Refusing without a report would apply to every coordinator that died during a load before a change of the leader, which is the usual state after a power loss. Recording temporary writes in the metadata would close both cases, but add a commit to the first temporary table of a worker.
+**What that left.** A leader that had never had a report from the silent worker, as after a restart of the catalog, allowed the removal. So did one that still heard a worker which the removing one could not reach.
 
-**Test.** `TemporaryTableFaultTest.theStoppedHolderOfThePausedWorkersTableIsNotRemoved` was expected to fail, and now passes. `aNewLeaderDoesNotRemoveTheStoppedHolderEither` is a `@KnownBug`.
+**Second fix.** From feature level 7, the operation that opens a write says whether it is for a temporary table, and the metadata keeps that mark until the write closes. It needs no further commit.
+The removing worker refuses if such a write's coordinator has not answered it, and a removed worker has not handed over its files. The leader's check stays, for level 6 and for a removing worker whose metadata lags.
+A coordinator that died during an ordinary load blocks no removal.
+
+**Cost.** The refusal now outlasts a restart of the catalog, and also covers a temporary table that is still being filled. Below level 7 the two cases remain.
+
+**Test.** `TemporaryTableFaultTest.theStoppedHolderOfThePausedWorkersTableIsNotRemoved` for the first fix. `aNewLeaderDoesNotRemoveTheStoppedHolderEither` and
+`CommitGuardTest.aStoppedWorkerIsNotRemovedBesideATemporaryWriteOfASilentCoordinator` failed before the second.

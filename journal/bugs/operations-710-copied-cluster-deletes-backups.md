@@ -1,4 +1,4 @@
-# operations-710: `--keep` of a copied cluster deleted the original's backups (open for a clone with the same hosts and paths)
+# operations-710: `--keep` of a copied cluster deleted the original's backups (open for a block image with the same hosts and paths)
 
 **Found by** a model tester of earlier leads.
 
@@ -11,6 +11,26 @@
 The name of the machine that runs the command was rejected as the source, since that of a scheduled container changes with every run.
 
 **Test.** `BackupDirectoryTest.keepSparesTheBackupsOfTheClusterThatThisOneWasCopiedFrom`.
-`keepSparesTheBackupsOfAnOriginalWithTheSameHostsAndPaths` restarts the nodes on copies of their data directories at the same paths, and is expected to fail: `--keep 1` deletes the archive and the data file of the original.
 
-**Cost.** After an upgrade or a move, the operator deletes the earlier archives once. A clone with the same host names and paths, as in an isolated network, still looks like its original; only backups with commits that it lacks are safe from it.
+**Cost.** After an upgrade or a move, the operator deletes the earlier archives once.
+
+## Second fix: clones with the same hosts and paths
+
+| Evidence | Use |
+|---|---|
+| The data directory is a copy of files | Each node leaves a `DirectoryOrigin` mark in it, which is never renewed. The source of a backup has the time of the copy, or 0. An emptied directory counts as an original, so a replaced disk costs nothing |
+| The original has added a backup with commits that the clone lacks | `--keep` also spares the backups that this one continues, since both histories have them |
+
+**Why no fix exists for the rest.** In run A all machines of a cluster reboot, and `--keep 1` must delete the backup from before the reboot. In run B they boot from block images, and the original adds no backup.
+Disks, settings and the backup directory are equal, and both runs have new boot ids and processes.
+
+| Option | Why not |
+|---|---|
+| Spare the last backup before each restart of the whole cluster | Nothing ever releases it in run A, so the directory grows with each restart, and keeps rows that were erased |
+| Spare it for a time, or spare only one | The clone deletes it later |
+| A MAC address or the firmware's UUID | The command may run in a container, where the first changes with every run and the second is unreadable |
+
+**Cost.** After a restore from an older backup, the backups up to that one stay until the operator deletes the later ones, which `--keep` already spared.
+
+**Test.** `keepSparesTheBackupsOfTheOriginalInACopyAtTheSamePaths` and `keepSparesTheBackupsThatAnotherHistoryInTheDirectoryContinues` failed before the fix. The second also shows that restarts do not stop `--keep`.
+`keepSparesTheBackupsOfTheOriginalInAnImageWithTheSameHostsAndPaths` has run B, and is expected to fail.

@@ -56,8 +56,9 @@ public interface MetadataService {
      * Opens a write and returns its id for FileIds.createFileId. commitChanges or abortWrite must close it.
      *
      * @param sync whether the write is expected to commit with sync
+     * @param isTemporary as in Operation.BeginWrite
      */
-    long beginWrite(boolean sync, Duration timeout);
+    long beginWrite(boolean sync, boolean isTemporary, Duration timeout);
 
     /**
      * Applies changes atomically and exactly once, and closes writeIds, whose files outside changes are then deleted.
@@ -108,7 +109,7 @@ public interface MetadataService {
     }
 
     default long beginWrite() {
-        return beginWrite(true, TIMEOUT);
+        return beginWrite(true, false, TIMEOUT);
     }
 
     default CommitResult commitChanges(List<? extends Change> changes, List<Long> writeIds, boolean sync) {

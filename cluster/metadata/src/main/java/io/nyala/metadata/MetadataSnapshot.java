@@ -159,6 +159,9 @@ public interface MetadataSnapshot {
     /** Returns the coordinator of each open write. */
     NavigableMap<Long, NodeIdentity> getOpenWrites();
 
+    /** Whether writeId is open, and has begun for a temporary table under Feature.TEMPORARY_WRITES. */
+    boolean isTemporaryWrite(long writeId);
+
     FileLocks getFileLocks();
 
     TableHistory getHistory();

@@ -26,8 +26,16 @@ public sealed interface Operation extends Change {
 
     record AllocateObjectIds(int count) implements Operation {}
 
-    /** Opens the write with the next id. */
-    record BeginWrite(NodeIdentity coordinator) implements Operation {}
+    /**
+     * Opens the write with the next id.
+     *
+     * @param isTemporary whether its files are for a temporary table. Needs Feature.TEMPORARY_WRITES
+     */
+    record BeginWrite(NodeIdentity coordinator, boolean isTemporary) implements Operation {
+        public BeginWrite(NodeIdentity coordinator) {
+            this(coordinator, false);
+        }
+    }
 
     record CloseWrite(long writeId) implements Operation {}
 

@@ -363,7 +363,7 @@ public final class TestWorkers implements AutoCloseable {
         }
 
         @Override
-        public long beginWrite(boolean sync, Duration timeout) {
+        public long beginWrite(boolean sync, boolean isTemporary, Duration timeout) {
             return TestWorkers.this.beginWrite();
         }
 

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,19 +25,34 @@ public final class DirectoryOrigin {
 
     /** Marks directory as the original unless it is known to be a copy, and returns whether it is one. */
     public static boolean detectCopy(Path directory) throws IOException {
-        Path file = directory.resolve(FILE_NAME);
-        String content =
-                FileLookups.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1) : "";
-        if (!content.matches("[0-9]{1,18}\n")) {
+        if (readMark(directory).isEmpty()) {
             try {
                 markOriginal(directory);
             } catch (IOException e) {
                 // A node must start on a full disk too.
-                LOG.warn("Cannot write {}; the next start tries again: {}", file, e.toString());
+                LOG.warn("Cannot write {}; the next start tries again: {}", directory.resolve(FILE_NAME), e.toString());
             }
-            return false;
         }
-        return readCreationTime(file).toMillis() - Long.parseLong(content.strip()) > TIME_RESOLUTION.toMillis();
+        return readCopyMillis(directory) != 0;
+    }
+
+    /** Returns the time at which directory was created as a copy of a marked one, or 0 if it is not known to be a copy. */
+    public static long readCopyMillis(Path directory) throws IOException {
+        OptionalLong markMillis = readMark(directory);
+        if (markMillis.isEmpty()) {
+            return 0;
+        }
+        long creationMillis = readCreationTime(directory.resolve(FILE_NAME)).toMillis();
+        return creationMillis - markMillis.getAsLong() > TIME_RESOLUTION.toMillis() ? creationMillis : 0;
+    }
+
+    private static OptionalLong readMark(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        String content =
+                FileLookups.exists(file) ? new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1) : "";
+        return content.matches("[0-9]{1,18}\n")
+                ? OptionalLong.of(Long.parseLong(content.strip()))
+                : OptionalLong.empty();
     }
 
     /** A file that a power loss leaves empty is written again at the next start. */

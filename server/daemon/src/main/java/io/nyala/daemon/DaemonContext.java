@@ -1,6 +1,7 @@
 package io.nyala.daemon;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -74,6 +75,8 @@ final class DaemonContext implements AutoCloseable {
                 throw new NyalaException(
                         SqlState.SYSTEM_ERROR, "data-directory " + directory + " is in use by another process");
             }
+            // Leaves the mark by which "backup create --keep" tells a copy of the cluster from its original.
+            DirectoryOrigin.detectCopy(directory);
             if (settings.getRole() == NodeRole.WORKER) {
                 transport.getClusterIdentity().bindDirectory(directory);
             }

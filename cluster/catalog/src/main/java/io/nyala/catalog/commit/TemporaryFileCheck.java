@@ -2,17 +2,18 @@ package io.nyala.catalog.commit;
 
 import io.nyala.catalog.context.WorkerRegistry;
 import io.nyala.common.NyalaException;
-import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.state.MetadataState;
+import io.nyala.metadata.state.ReplicaVerifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Refuses the removal of a stopped worker while a silent one has temporary tables. Only those two may know whether the first
- * holds their files. It decides before the log, by the last reports that this leader has received.
+ * holds their files. It decides before the log, by the last reports that this leader has received. The removing
+ * worker makes the same check from the metadata, but only under Feature.TEMPORARY_WRITES, and its snapshot may lag.
  */
 final class TemporaryFileCheck {
     private TemporaryFileCheck() {}
@@ -37,12 +38,6 @@ final class TemporaryFileCheck {
                         && worker.report().getRetainedWriteIdsList().stream()
                                 .anyMatch(state.getOpenWrites()::containsKey))
                 .findFirst()
-                .map(worker -> new NyalaException(
-                                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                                "cannot remove %s, which may have the only replica of a temporary table on %s, which does not answer"
-                                        .formatted(String.join(", ", removedNames), worker.getName()))
-                        .withHint(
-                                "Start one of them, or remove %s first. To remove both, call system.set_worker_lifecycle for each in one transaction."
-                                        .formatted(worker.getName())));
+                .map(worker -> ReplicaVerifier.createTemporaryTableRefusal(removedNames, worker.getName()));
     }
 }

@@ -133,6 +133,7 @@ public final class ChangeReader {
             case RECORD_COMMIT_ID -> new Operation.RecordCommitId(in.readLong());
             case ALLOCATE_OBJECT_IDS -> new Operation.AllocateObjectIds(in.readInt());
             case BEGIN_WRITE -> new Operation.BeginWrite(in.readNodeIdentity());
+            case BEGIN_TEMPORARY_WRITE -> new Operation.BeginWrite(in.readNodeIdentity(), true);
             case CLOSE_WRITE -> new Operation.CloseWrite(in.readLong());
             case PURGE_RETIRED -> new Operation.PurgeRetired(in.readLong());
             case SET_WITNESSES -> new Operation.SetWitnesses(in.readStrings());

@@ -73,6 +73,7 @@ public enum ChangeTag implements Tagged {
     CREATE_OBJECT(63),
     REPLACE_OBJECT(64),
     DROP_OBJECT(65),
+    BEGIN_TEMPORARY_WRITE(66),
     DELETE_ROWS(104),
     SET_PRIMARY_KEY(105),
     RECORD_SEQUENCE(106);

@@ -197,7 +197,8 @@ public final class ChangeWriter {
             case Operation.SetStatistics o -> List.of(ChangeTag.SET_STATISTICS, o.tableId(), o.statisticsByColumnId());
             case Operation.RecordCommitId o -> List.of(ChangeTag.RECORD_COMMIT_ID, o.commitId());
             case Operation.AllocateObjectIds o -> List.of(ChangeTag.ALLOCATE_OBJECT_IDS, o.count());
-            case Operation.BeginWrite o -> List.of(ChangeTag.BEGIN_WRITE, o.coordinator());
+            case Operation.BeginWrite o ->
+                List.of(o.isTemporary() ? ChangeTag.BEGIN_TEMPORARY_WRITE : ChangeTag.BEGIN_WRITE, o.coordinator());
             case Operation.CloseWrite o -> List.of(ChangeTag.CLOSE_WRITE, o.writeId());
             case Operation.PurgeRetired o -> List.of(ChangeTag.PURGE_RETIRED, o.maxVersion());
             case Operation.SetWitnesses o -> List.of(ChangeTag.SET_WITNESSES, o.workerNames());

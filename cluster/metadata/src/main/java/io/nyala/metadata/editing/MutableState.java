@@ -22,6 +22,7 @@ import io.nyala.vector.Values;
 import java.util.List;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * The content of a metadata version while it is built. Its maps are persistent, so a copy shares all that a change leaves
@@ -42,6 +43,9 @@ public final class MutableState {
             TreePMap.<List<String>, Integer>empty(Values::compareLists);
     public TreePMap<String, WorkerLifecycle> workerLifecycles = TreePMap.empty();
     public TreePMap<Long, NodeIdentity> openWrites = TreePMap.empty();
+    /** A subset of the keys of openWrites. */
+    public TreePSet<Long> temporaryWriteIds = TreePSet.empty();
+
     public TreePMap<Long, Retirement> retirements = TreePMap.empty();
     public TreePMap<Integer, ImportedFiles> importedFiles = TreePMap.empty();
     public TreePMap<Long, List<Operation.RecordMerge>> merges = TreePMap.empty();
@@ -78,6 +82,7 @@ public final class MutableState {
         replicaSetIdsByWorkers = base.replicaSetIdsByWorkers;
         workerLifecycles = base.workerLifecycles;
         openWrites = base.openWrites;
+        temporaryWriteIds = base.temporaryWriteIds;
         retirements = base.retirements;
         importedFiles = base.importedFiles;
         merges = base.merges;

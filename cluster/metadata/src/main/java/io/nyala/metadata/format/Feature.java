@@ -76,7 +76,11 @@ public enum Feature {
     /** A rollup without keys stores no group for a file without matching rows. Coordinators use such rollups only then. */
     EMPTY_ROLLUP_ENTRIES(7),
     /** The undo log stores the definition of a materialized view when its populated state changes. */
-    MATERIALIZED_STATE_HISTORY(7);
+    MATERIALIZED_STATE_HISTORY(7),
+    /** The metadata marks the open writes of temporary tables. */
+    TEMPORARY_WRITES(7),
+    /** Every worker leaves out an excluded column of an import that the table has. */
+    EXCLUDED_TABLE_COLUMNS(7);
 
     private final int level;
 

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * Builds the successor of a state, deterministically and without I/O. The catalog gives it a commit's changes and
@@ -242,8 +243,7 @@ public final class MetadataEditor {
                 state.commitIds = state.commitIds.appendKey(commit.commitId(), state.version);
             case Operation.AllocateObjectIds allocate ->
                 state.definitions.nextObjectId = Math.addExact(state.definitions.nextObjectId, allocate.count());
-            case Operation.BeginWrite begin ->
-                state.openWrites = state.openWrites.plus(state.nextWriteId++, begin.coordinator());
+            case Operation.BeginWrite begin -> beginWrite(begin);
             case Operation.CloseWrite close -> closeWrite(close.writeId());
             case Operation.PurgeRetired purge -> deletions.addAll(files.purgeRetired(purge.maxVersion()));
             case Operation.SetWitnesses set -> setWitnesses(set.workerNames());
@@ -279,6 +279,7 @@ public final class MetadataEditor {
         state.nextWriteId = state.lineage.epochs().getLast().firstWriteId();
         if (start.forced()) {
             state.openWrites = TreePMap.empty();
+            state.temporaryWriteIds = TreePSet.empty();
             state.fileLocks = FileLocks.EMPTY;
         }
     }
@@ -306,10 +307,19 @@ public final class MetadataEditor {
         }
     }
 
+    private void beginWrite(Operation.BeginWrite begin) {
+        if (begin.isTemporary()) {
+            snapshot.checkFeature(Feature.TEMPORARY_WRITES, "the mark of a temporary write");
+            state.temporaryWriteIds = state.temporaryWriteIds.plus(state.nextWriteId);
+        }
+        state.openWrites = state.openWrites.plus(state.nextWriteId++, begin.coordinator());
+    }
+
     private void closeWrite(long writeId) {
         checkWriteIsOpen(writeId);
         state.fileLocks = state.fileLocks.releaseLocks(writeId);
         state.openWrites = state.openWrites.minus(writeId);
+        state.temporaryWriteIds = state.temporaryWriteIds.minus(writeId);
         state.undoLog = state.undoLog.addClosedWrite(state.version, writeId, state.featureLevel);
         deletions.add(new FileDeletion.ClosedWrite(writeId, addedFileIds));
     }

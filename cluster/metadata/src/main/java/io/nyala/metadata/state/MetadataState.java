@@ -137,6 +137,11 @@ public final class MetadataState implements MetadataSnapshot {
         return content.openWrites;
     }
 
+    @Override
+    public boolean isTemporaryWrite(long writeId) {
+        return content.temporaryWriteIds.contains(writeId);
+    }
+
     /** Returns the first and the last version that has retirements or undo entries, which a PurgeRetired removes. */
     public NavigableSet<Long> getExpiringVersions() {
         return Stream.of(content.retirements, content.undoLog.entriesByVersion())

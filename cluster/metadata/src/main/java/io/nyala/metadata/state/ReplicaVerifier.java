@@ -51,4 +51,15 @@ public final class ReplicaVerifier {
         return new NyalaException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: " + cause)
                 .withHint("The statement might succeed if retried.");
     }
+
+    /** Returns the refusal to remove stoppedNames while coordinatorName, which has temporary tables, does not answer. */
+    public static NyalaException createTemporaryTableRefusal(List<String> stoppedNames, String coordinatorName) {
+        return new NyalaException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "cannot remove %s, which may have the only replica of a temporary table on %s, which does not answer"
+                                .formatted(String.join(", ", stoppedNames), coordinatorName))
+                .withHint(
+                        "Start one of them, or remove %s first. To remove both, call system.set_worker_lifecycle for each in one transaction."
+                                .formatted(coordinatorName));
+    }
 }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * The tagged sections that end a root from format version 2. A reader skips a section whose tag it does not know, and an
@@ -38,6 +39,7 @@ final class RootSections {
     private static final int LOCK_QUEUE = 13;
     private static final int LABEL_INDEX = 14;
     private static final int CATALOG_OBJECTS = 15;
+    private static final int TEMPORARY_WRITES = 16;
     private static final int PRODUCER_SEQUENCES = 35;
 
     private RootSections() {}
@@ -69,6 +71,9 @@ final class RootSections {
                 CATALOG_OBJECTS,
                 encodeField(state.definitions.objects.getObjectsById().values()));
         sections.put(PRODUCER_SEQUENCES, encodeField(state.producerSequences));
+        if (!state.temporaryWriteIds.isEmpty()) {
+            sections.put(TEMPORARY_WRITES, encodeField(List.copyOf(state.temporaryWriteIds)));
+        }
         return sections;
     }
 
@@ -99,6 +104,7 @@ final class RootSections {
             case UNDO_LOG -> state.undoLog = UndoLog.decode(in, blobs);
             case PRODUCER_SEQUENCES ->
                 state.producerSequences = TreePMap.from(in.readMap(in::readString, in::readLong));
+            case TEMPORARY_WRITES -> state.temporaryWriteIds = TreePSet.from(in.readList(in::readLong));
             case LABEL_INDEX -> state.labelIndex = LabelIndex.decode(in, blobs);
             case CATALOG_OBJECTS ->
                 in.readList(in::readCatalogObject)

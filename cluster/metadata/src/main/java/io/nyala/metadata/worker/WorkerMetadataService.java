@@ -205,14 +205,14 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     @Override
-    public long beginWrite(boolean sync, Duration timeout) {
-        return Futures.awaitResult(submitWriteStart(sync, timeout));
+    public long beginWrite(boolean sync, boolean isTemporary, Duration timeout) {
+        return Futures.awaitResult(submitWriteStart(sync, isTemporary, timeout));
     }
 
     /** The non-blocking form of beginWrite. */
-    public CompletableFuture<Long> submitWriteStart(boolean sync, Duration timeout) {
+    public CompletableFuture<Long> submitWriteStart(boolean sync, boolean isTemporary, Duration timeout) {
         return sendOperations(
-                        List.of(new Operation.BeginWrite(transport.getLocalIdentity())),
+                        List.of(new Operation.BeginWrite(transport.getLocalIdentity(), isTemporary)),
                         CommitRequest.newBuilder().setBeginsSyncWrite(sync),
                         timeout)
                 .thenApply(CommitResponse::getFirstWriteId);

@@ -208,6 +208,7 @@ class DefinitionChangesTest {
                 new Change.RecordLabel(TABLE_ID, "first"),
                 new Change.DropPartitions(TABLE_ID, Map.of(2, 3L)),
                 new Operation.BeginWrite(new NodeIdentity("worker-1", 5)),
+                new Operation.BeginWrite(new NodeIdentity("worker-1", 5), true),
                 new Operation.SetWitnesses(List.of("worker-1")),
                 new Operation.RecordCommitId(-7),
                 new Change.SetWorkerLifecycle("worker-2", WorkerLifecycle.DRAINING),
@@ -220,6 +221,7 @@ class DefinitionChangesTest {
         assertThat(restored.findTable(TABLE_ID).orElseThrow().getStatistics())
                 .isEqualTo(log.getTable().getStatistics());
         assertThat(restored.hasLabel(TABLE_ID, "first")).isTrue();
+        assertThat(restored.getOpenWriteIds()).map(restored::isTemporaryWrite).containsExactly(false, true);
         assertThat(restored.hasLabel(VIEW_ID, "first")).isFalse();
         assertThat(restored.findCommitVersion(-7, 0)).hasValue(restored.getVersion());
     }

@@ -10,6 +10,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.NewFile;
+import io.nyala.metadata.format.Feature;
 import io.nyala.storage.compaction.CompactionBacklog;
 import io.nyala.storage.references.AnnouncedFiles;
 import io.nyala.storage.transfer.ClusterServices;
@@ -69,9 +70,10 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
-    public long beginWrite(boolean sync, Duration timeout) {
+    public long beginWrite(boolean sync, boolean isTemporary, Duration timeout) {
         MembershipView view = services.membership().getView();
-        long writeId = delegate.beginWrite(sync, timeout);
+        long writeId =
+                delegate.beginWrite(sync, isTemporary && getSnapshot().hasFeature(Feature.TEMPORARY_WRITES), timeout);
         initialViewsByWriteId.put(writeId, view);
         return writeId;
     }

@@ -67,14 +67,26 @@ record RemovalGuard(ClusterServices services, ReplicaCopier copier) {
                     state == FileState.RETIRED));
         }
         for (String name : unreportedWriteIds.isEmpty() ? List.<String>of() : removedNames) {
-            if (isDraining || services.membership().getView().isAlive(name)) {
-                keeperNames.addAll(OpenWriteHandover.requestHandover(
-                        services, name, unreportedWriteIds, isDraining, cancellationCheck));
-            }
+            Optional<List<String>> handover =
+                    isDraining || services.membership().getView().isAlive(name)
+                            ? OpenWriteHandover.requestHandover(
+                                    services, name, unreportedWriteIds, isDraining, cancellationCheck)
+                            : Optional.empty();
+            handover.ifPresentOrElse(keeperNames::addAll, () -> checkNoWriteIsTemporary(name, unreportedWriteIds));
         }
         Change.VerifyReplicas condition =
                 new Change.VerifyReplicas(removedNames, snapshot.getVersion(), List.copyOf(keeperNames));
         return ReplicaVerifier.requireCondition(services.metadata().getSnapshot(), condition);
+    }
+
+    /** Only stoppedName and the coordinators of unreportedWriteIds know whether it holds their files, and none of them answers. */
+    private void checkNoWriteIsTemporary(String stoppedName, List<Long> unreportedWriteIds) {
+        MetadataSnapshot snapshot = services.metadata().getSnapshot();
+        snapshot.getOpenWrites().forEach((writeId, coordinator) -> {
+            if (snapshot.isTemporaryWrite(writeId) && unreportedWriteIds.contains(writeId)) {
+                throw ReplicaVerifier.createTemporaryTableRefusal(List.of(stoppedName), coordinator.name());
+            }
+        });
     }
 
     /** @param isDraining whether all of names run and hand over their files */

@@ -126,6 +126,21 @@ public final class ReplicaDirectory {
         return !identity.isEmpty() && !identity.equals(listedIdentity);
     }
 
+    /** Call before a change of an existing file. An only disk stays online after it has been replaced. */
+    private void checkNotReplaced() throws IOException {
+        if (isReplaced()) {
+            throw new IOException(root + " has been replaced since its files were listed");
+        }
+    }
+
+    /** As readIdentity, but without the device number, which can change at a reboot. */
+    String readDiskIdentity() throws IOException {
+        Path file = root.resolve(VERSION_FILE_NAME);
+        return FileLookups.exists(file)
+                ? Files.getAttribute(file, "unix:ino") + " " + Files.getLastModifiedTime(file)
+                : "";
+    }
+
     /** Device and inode numbers can repeat on another disk. Returns "" if there is no layout. */
     private String readIdentity() throws IOException {
         try {
@@ -154,6 +169,7 @@ public final class ReplicaDirectory {
      * are known to be of that cluster. The files that were there before may be of another.
      */
     public long claimForCluster(long clusterId) throws IOException {
+        checkNotReplaced();
         String prefix = clusterId + " ";
         // A damaged file counts as that of another cluster.
         VersionedFile.Content content = OWNER_FORMAT.findContent(ownerFile).orElse(new VersionedFile.Content(0, ""));
@@ -195,6 +211,7 @@ public final class ReplicaDirectory {
 
     /** Moves temporaryPath over any earlier copy. It is durable once both it and syncDirectory have been fsynced. */
     public void installFile(long fileId, Path temporaryPath) throws IOException {
+        checkNotReplaced();
         Files.move(temporaryPath, getPath(fileId), StandardCopyOption.ATOMIC_MOVE);
         registerFile(fileId);
     }
@@ -265,6 +282,7 @@ public final class ReplicaDirectory {
     }
 
     public void deleteFile(long fileId) throws IOException {
+        checkNotReplaced();
         ChecksumFiles.deleteDataFile(getPath(fileId));
         unregisterFile(fileId);
     }

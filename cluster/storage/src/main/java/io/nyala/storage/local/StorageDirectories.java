@@ -4,7 +4,6 @@ import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.common.VersionedFile;
 import io.nyala.rpc.ClusterIdentity;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,17 +14,18 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Opens the directories of the setting storage-directories. It locks them, and stores the mount point of each in the data
- * directory, so that the empty mount point of an unmounted disk is not taken for a new disk. Thread-safe.
+ * directory, so that the empty mount point of an unmounted disk is not taken for a new disk. It uses a directory with replicas
+ * only with proof that they are of this cluster. Thread-safe.
  */
 public final class StorageDirectories implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
-    private static final VersionedFile FORMAT = new VersionedFile(1);
 
     @FunctionalInterface
     interface MountFinder {
@@ -36,7 +36,12 @@ public final class StorageDirectories implements AutoCloseable {
     private final List<Path> paths;
     private final ClusterIdentity clusterIdentity;
     private final MountFinder mountFinder;
-    private final Map<Path, Path> mountPointsByPath = new ConcurrentHashMap<>();
+    private final PathRecords mountPoints;
+    /** The last ReplicaDirectory.readDiskIdentity of each path. It recognizes a disk whose owner file is missing or damaged. */
+    private final PathRecords diskIdentities;
+    /** The values that diskIdentities has had in this process, since disks may swap their paths. */
+    private final Set<String> ownDiskIdentities = ConcurrentHashMap.newKeySet();
+
     private final Map<Path, FileChannel> lockFilesByPath = new ConcurrentHashMap<>();
     private final Map<Object, Path> lockedPathsByFileKey = new ConcurrentHashMap<>();
 
@@ -55,7 +60,9 @@ public final class StorageDirectories implements AutoCloseable {
         this.mountFinder = mountFinder;
         lockedPathsByFileKey.put(readFileKey(dataDirectory), this.dataDirectory);
         checkNoReplicaIsOmitted();
-        loadMountPoints();
+        mountPoints = new PathRecords(this.dataDirectory.resolve("mount-points"), this.paths);
+        diskIdentities = new PathRecords(this.dataDirectory.resolve("disk-identities"), this.paths);
+        ownDiskIdentities.addAll(diskIdentities.copyValues());
     }
 
     /** Throws if no directory can be used. */
@@ -73,39 +80,58 @@ public final class StorageDirectories implements AutoCloseable {
 
     /** Creates path only at its first use. Throws if its disk is not mounted, or if another process or cluster uses it. */
     void prepareDirectory(Path path) throws IOException {
-        Path knownMountPoint = mountPointsByPath.get(path);
+        String knownMountPoint = mountPoints.findValue(path);
         if (knownMountPoint == null && !path.equals(dataDirectory)) {
             FileTrees.createPrivateDirectory(path);
         }
         if (!FileLookups.isDirectory(path)) {
             throw new IOException(path + " does not exist. Mount its disk, or create the directory on a new one");
         }
+        ReplicaDirectory directory = new ReplicaDirectory(Disk.getReplicaRoot(path));
         if (path.equals(dataDirectory)) {
+            checkDataDirectory(directory);
             return;
         }
         Path mountPoint = mountFinder.findMountPoint(path);
         if (knownMountPoint != null
-                && !knownMountPoint.equals(mountPoint)
-                && knownMountPoint.startsWith(mountPoint)
+                && !Path.of(knownMountPoint).equals(mountPoint)
+                && Path.of(knownMountPoint).startsWith(mountPoint)
                 && !FileLookups.exists(Disk.getReplicaRoot(path))) {
             throw new IOException("no file system is mounted at " + knownMountPoint);
         }
         lockDirectory(path);
-        checkCluster(path);
-        if (!mountPoint.equals(mountPointsByPath.put(path, mountPoint))) {
-            saveMountPoints();
+        checkCluster(path, directory);
+        mountPoints.putValue(path, mountPoint.toString());
+        directory.createLayout();
+        String diskIdentity = directory.readDiskIdentity();
+        ownDiskIdentities.add(diskIdentity);
+        diskIdentities.putValue(path, diskIdentity);
+    }
+
+    /** Its subdirectory with the replicas may be the mount point of another disk. */
+    private void checkDataDirectory(ReplicaDirectory directory) throws IOException {
+        long ownerId = directory.readClusterId();
+        if (clusterIdentity.checkPeer(dataDirectory.toString(), ownerId) != null && countReplicas(dataDirectory) > 0) {
+            throw new IOException(describeForeignDirectory(Disk.getReplicaRoot(dataDirectory), ownerId));
         }
     }
 
+    private String describeForeignDirectory(Path path, long ownerId) {
+        return "%s belongs to cluster %s, and this worker to cluster %s. Empty it to use it here"
+                .formatted(path, ClusterIdentity.formatId(ownerId), ClusterIdentity.formatId(clusterIdentity.getId()));
+    }
+
     /** All clusters use the same file ids, so this worker would replace or delete the files of another one. */
-    private void checkCluster(Path path) throws IOException {
-        long claimedId = new ReplicaDirectory(Disk.getReplicaRoot(path)).readClusterId();
+    private void checkCluster(Path path, ReplicaDirectory directory) throws IOException {
+        long claimedId = directory.readClusterId();
         // The former data directory of a worker has a second record of its cluster.
         long ownerId = claimedId != ClusterIdentity.UNKNOWN ? claimedId : ClusterIdentity.readId(path);
-        if (ownerId == ClusterIdentity.UNKNOWN && !mountPointsByPath.containsKey(path) && countReplicas(path) > 0) {
+        if (ownerId == ClusterIdentity.UNKNOWN
+                && !ownDiskIdentities.contains(directory.readDiskIdentity())
+                && countReplicas(path) > 0) {
             unlockDirectory(path);
             throw new IOException(
-                    "%s has replicas of an unknown cluster, since its files/owner is missing or damaged. Empty it to use it here, or, if they are of this cluster, copy that file from another of its directories"
+                    "%s has replicas of an unknown cluster, since its files/owner is missing or damaged. Empty it to use it here, or, if they are of this cluster, copy the file cluster-id from a worker's data directory into it"
                             .formatted(path));
         }
         if (clusterIdentity.getId() == ClusterIdentity.UNKNOWN && ownerId != ClusterIdentity.UNKNOWN) {
@@ -118,13 +144,7 @@ public final class StorageDirectories implements AutoCloseable {
             clusterIdentity.setId(ownerId);
         } catch (NyalaException e) {
             unlockDirectory(path);
-            throw new IOException(
-                    "%s belongs to cluster %s, and this worker to cluster %s. Empty it to use it here"
-                            .formatted(
-                                    path,
-                                    ClusterIdentity.formatId(ownerId),
-                                    ClusterIdentity.formatId(clusterIdentity.getId())),
-                    e);
+            throw new IOException(describeForeignDirectory(path, ownerId), e);
         }
     }
 
@@ -193,32 +213,5 @@ public final class StorageDirectories implements AutoCloseable {
             mountPoint = parent;
         }
         return mountPoint;
-    }
-
-    /** Forgets the directories that the setting no longer has. */
-    private void loadMountPoints() throws IOException {
-        List<String> lines = FORMAT.findContent(getMountFile()).stream()
-                .flatMap(content -> content.body().lines())
-                .toList();
-        for (int index = 0; index + 1 < lines.size(); index += 2) {
-            mountPointsByPath.put(Path.of(lines.get(index)), Path.of(lines.get(index + 1)));
-        }
-        if (mountPointsByPath.keySet().retainAll(paths)) {
-            saveMountPoints();
-        }
-    }
-
-    private synchronized void saveMountPoints() {
-        StringBuilder text = new StringBuilder();
-        mountPointsByPath.forEach((path, mountPoint) -> text.append(path + "\n" + mountPoint + "\n"));
-        try {
-            FORMAT.writeBody(getMountFile(), text.toString());
-        } catch (IOException e) {
-            LOG.warn("Could not write {}: {}", getMountFile(), e.toString());
-        }
-    }
-
-    private Path getMountFile() {
-        return dataDirectory.resolve("mount-points");
     }
 }

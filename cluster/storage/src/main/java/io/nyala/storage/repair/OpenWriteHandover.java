@@ -48,33 +48,33 @@ public record OpenWriteHandover(
     /**
      * Blocks until leavingName has handed over its files of writeIds. Returns the workers whose copies replace them.
      *
-     * @param isDraining if false, an unreachable leavingName counts as stopped, and hands over nothing
+     * @param isDraining if false, an unreachable leavingName counts as stopped, and the result is empty
      */
-    public static List<String> requestHandover(
+    public static Optional<List<String>> requestHandover(
             ClusterServices services,
             String leavingName,
             List<Long> writeIds,
             boolean isDraining,
             Runnable cancellationCheck) {
-        CompletableFuture<HandoverResponse> response = services.sendRequest(
+        CompletableFuture<Optional<List<String>>> response = services.sendRequest(
                         leavingName,
                         ClusterServices.HANDOVER_MESSAGE,
                         HandoverRequest.newBuilder().addAllWriteIds(writeIds).build(),
                         HandoverResponse.parser(),
                         HANDOVER_TIMEOUT)
+                .thenApply(handover -> Optional.<List<String>>of(handover.getKeeperNamesList()))
                 .exceptionally(error -> {
                     NyalaException cause = NyalaException.from(error);
                     boolean isStopped = !isDraining && cause.hasKind(ErrorKind.UNREACHABLE_PEER);
                     if (!isStopped) {
                         throw createWaitError(leavingName, cause.getMessage());
                     }
-                    return HandoverResponse.getDefaultInstance();
+                    return Optional.empty();
                 });
-        List<String> keeperNames =
-                Futures.awaitResult(response, cancellationCheck).getKeeperNamesList();
+        Optional<List<String>> keeperNames = Futures.awaitResult(response, cancellationCheck);
         // A keeper whose drain begins later finds the files on its disk.
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        for (String name : keeperNames) {
+        for (String name : keeperNames.orElse(List.of())) {
             if (snapshot.getWorkerLifecycle(name) != WorkerLifecycle.ACTIVE) {
                 throw createWaitError(leavingName, name + " is being removed too");
             }

@@ -16,6 +16,7 @@ import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.proto.ClientOrder;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.rpc.NodeIdentity;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import io.nyala.storage.TestWorkers;
@@ -281,6 +282,28 @@ class CommitGuardTest {
         removeWorkers("a");
 
         assertThat(workers.getState().getWorkerLifecycle("a")).isEqualTo(WorkerLifecycle.REMOVED);
+    }
+
+    /** The catalog's leader may still hear that coordinator, or never have heard it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStoppedWorkerIsNotRemovedBesideATemporaryWriteOfASilentCoordinator(boolean isMarkedDead) {
+        long writeId = workers.getState().getNextWriteId();
+        workers.commit(new Operation.BeginWrite(new NodeIdentity("coordinator", 1), true));
+        workers.storeFile(writeId, "a");
+        if (isMarkedDead) {
+            workers.killWorker("a");
+        } else {
+            workers.getWorker("a").transport().close();
+        }
+        assertThatThrownBy(() -> removeWorkers("a")).hasMessageContaining("temporary table on coordinator");
+
+        registerHandover("b");
+        removeWorkers("b");
+        removeWorkers("a", "coordinator");
+        assertThat(workers.getState().getWorkerLifecycle("a")).isEqualTo(WorkerLifecycle.REMOVED);
+        workers.commit(new Operation.CloseWrite(writeId));
+        assertThat(workers.getState().isTemporaryWrite(writeId)).isFalse();
     }
 
     /** Makes worker d answer for the coordinator that the open writes of TestWorkers name. */

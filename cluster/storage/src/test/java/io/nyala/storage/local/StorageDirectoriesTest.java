@@ -58,6 +58,93 @@ class StorageDirectoriesTest {
     }
 
     @Test
+    void aForeignDiskWithoutAnOwnerIsRefusedAtAPathInUse(@TempDir Path root) throws IOException {
+        clusterIdentity.setId(1);
+        Path disk = root.resolve("disk");
+        List<Path> paths = List.of(root, disk);
+        createReplica(disk).claimForCluster(1);
+        assertThat(listAlerts(root, paths, root)).isEmpty();
+
+        Files.move(disk, root.resolve("unmounted"));
+        createReplica(disk);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertThat(listAlerts(root, paths, root))
+                    .singleElement()
+                    .asString()
+                    .contains("disk has replicas of an unknown cluster");
+        }
+
+        // The remedy that the alert names.
+        ClusterIdentity ownIdentity = new ClusterIdentity();
+        ownIdentity.bindDirectory(root);
+        ownIdentity.setId(1);
+        Files.copy(root.resolve("cluster-id"), disk.resolve("cluster-id"));
+        assertThat(listAlerts(root, paths, root)).isEmpty();
+    }
+
+    @Test
+    void ownDisksAreUsedAfterASwapACopyOrTheLossOfTheOwnerFile(@TempDir Path root) throws IOException {
+        clusterIdentity.setId(1);
+        Path first = root.resolve("first");
+        Path second = root.resolve("second");
+        List<Path> paths = List.of(first, second);
+        assertThat(listAlerts(root, paths, root)).isEmpty();
+        createReplica(first);
+        createReplica(second);
+        assertThat(listAlerts(root, paths, root)).as("before the first claim").isEmpty();
+
+        Files.move(first, root.resolve("swap"));
+        Files.move(second, first);
+        Files.move(root.resolve("swap"), second);
+        assertThat(listAlerts(root, paths, root)).as("after a swap").isEmpty();
+
+        Files.move(first, root.resolve("original"));
+        createReplica(first).claimForCluster(1);
+        assertThat(listAlerts(root, paths, root)).as("with a copy").isEmpty();
+        Files.writeString(first.resolve("files/owner"), "damaged");
+        assertThat(listAlerts(root, paths, root)).as("with a damaged owner").isEmpty();
+
+        ReplicaDirectory.openDirectory(first.resolve("files")).claimForCluster(1);
+        ReplicaDirectory.openDirectory(second.resolve("files")).claimForCluster(1);
+        Files.deleteIfExists(root.resolve("disk-identities"));
+        assertThat(listAlerts(root, paths, root))
+                .as("after an upgrade from 0.5")
+                .isEmpty();
+    }
+
+    @Test
+    void theReplicasOfAnotherClusterInTheDataDirectoryAreNotUsed(@TempDir Path root) throws IOException {
+        clusterIdentity.setId(1);
+        createReplica(root).claimForCluster(2);
+
+        assertThatThrownBy(() -> listAlerts(root, List.of(root), root))
+                .hasMessageContaining("belongs to cluster 0000000000000002");
+    }
+
+    /** An only disk stays online after its probe has failed. */
+    @Test
+    void aDiskThatIsMountedOverAListedOneIsNotChanged(@TempDir Path root) throws IOException {
+        Path disk = root.resolve("disk");
+        ReplicaDirectory directory = createReplica(disk);
+        Files.move(disk, root.resolve("unmounted"));
+        ReplicaDirectory foreignDirectory = createReplica(disk);
+        foreignDirectory.claimForCluster(2);
+        Path temporaryPath = Files.writeString(directory.createTemporaryPath(), "other content");
+
+        assertThatThrownBy(() -> directory.deleteFile(1)).hasMessageContaining("has been replaced");
+        assertThatThrownBy(() -> directory.installFile(1, temporaryPath)).hasMessageContaining("has been replaced");
+        assertThatThrownBy(() -> directory.claimForCluster(1)).hasMessageContaining("has been replaced");
+        assertThat(foreignDirectory.getPath(1)).isEmptyFile();
+        assertThat(foreignDirectory.readClusterId()).isEqualTo(2);
+    }
+
+    private static ReplicaDirectory createReplica(Path disk) throws IOException {
+        ReplicaDirectory directory = ReplicaDirectory.openDirectory(disk.resolve("files"));
+        Files.createFile(directory.getPath(1));
+        return directory;
+    }
+
+    @Test
     void anEmptyDataDirectoryTakesTheClusterIdOfItsStorageDirectories(@TempDir Path root) throws IOException {
         ReplicaDirectory.openDirectory(root.resolve("used/files")).claimForCluster(7);
 

@@ -314,6 +314,17 @@ public final class PlanRunner implements SourceQuery.Runner {
         return rows;
     }
 
+    /** The snapshot of CREATE TABLE AS may lack its table. */
+    private boolean writesTemporaryTable(Plan plan) {
+        return session.getTemporarySchema().isCreated()
+                && PlanTraversal.findNodes(plan.analyzedRoot(), PlanNode.TableWrite.class).stream()
+                        .anyMatch(write -> plan.scope()
+                                .getSnapshot()
+                                .findTable((int) write.tableId())
+                                .map(TableMetadata::isTemporary)
+                                .orElse(true));
+    }
+
     private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
         TrackedQuery query = statement.getTrackedQuery();
         // The session resolved its group before the fence, and may have missed a new limit.
@@ -329,7 +340,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                 session.getServices().fileStore()::isReplicaConfirmed,
                 plan.scope().evaluationContext(),
                 options,
-                session.getCatalogCalls().createWriteOpener());
+                session.getCatalogCalls().createWriteOpener(() -> writesTemporaryTable(plan)));
         try {
             return session.getCancellation()
                     .runCancellable(

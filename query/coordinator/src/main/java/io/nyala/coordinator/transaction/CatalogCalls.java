@@ -50,13 +50,19 @@ public final class CatalogCalls {
     }
 
     public long beginWrite() {
-        return beginWriteWithin(MetadataService.TIMEOUT);
+        return beginWrite(false);
+    }
+
+    /** @param isTemporary whether the write's files are for a temporary table */
+    public long beginWrite(boolean isTemporary) {
+        return beginWriteWithin(isTemporary, MetadataService.TIMEOUT);
     }
 
     /** Returns the source of the write ids of one query's attempts. */
-    public LongSupplier createWriteOpener() {
+    public LongSupplier createWriteOpener(BooleanSupplier isTemporary) {
         AtomicBoolean isRetry = new AtomicBoolean();
-        return () -> isRetry.getAndSet(true) ? beginWriteWithin(RETRY_TIMEOUT) : beginWrite();
+        return () -> beginWriteWithin(
+                isTemporary.getAsBoolean(), isRetry.getAndSet(true) ? RETRY_TIMEOUT : MetadataService.TIMEOUT);
     }
 
     public int allocateObjectId() {
@@ -132,10 +138,11 @@ public final class CatalogCalls {
         waitedNanos += nanos;
     }
 
-    private long beginWriteWithin(Duration maxTimeout) {
+    private long beginWriteWithin(boolean isTemporary, Duration maxTimeout) {
         boolean sync = isSyncMode.getAsBoolean();
         return callBeforeCommit(
-                timeout -> metadata.beginWrite(sync, findMinimum(timeout, maxTimeout)), metadata::abortWrite);
+                timeout -> metadata.beginWrite(sync, isTemporary, findMinimum(timeout, maxTimeout)),
+                metadata::abortWrite);
     }
 
     /**

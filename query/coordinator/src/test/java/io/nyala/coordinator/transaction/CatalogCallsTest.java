@@ -58,7 +58,7 @@ class CatalogCallsTest {
 
     @Test
     void retryWaitsLessThanTheFirstAttempt() {
-        LongSupplier opener = calls.createWriteOpener();
+        LongSupplier opener = calls.createWriteOpener(() -> false);
         assertThat(LongStream.generate(opener).limit(3)).containsOnly(1L);
         assertThat(timeoutMillis).containsExactly(12_000L, 5000L, 2000L);
     }

@@ -15,7 +15,9 @@ import io.nyala.storage.references.FileReferences;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -58,6 +60,7 @@ record BackupRetention(BackupDirectory directory) {
     void deleteOldBackups(MetadataState state, BackupSource source, int keptCount, BackupVerifier verifier)
             throws IOException {
         Set<FileIdentity> keptFiles = new HashSet<>();
+        List<MetadataState> otherHistories = new ArrayList<>();
         boolean areKeptFilesKnown = true;
         int ownCount = 0;
         int deletedCount = 0;
@@ -78,6 +81,15 @@ record BackupRetention(BackupDirectory directory) {
             } else if (backup != null && !(isSameCluster(state, backup) && Histories.containsCommits(state, backup))) {
                 System.out.printf(
                         "Keeping backup %d, which has commits that this cluster lacks. Delete %s when you no longer need them.%n",
+                        number, archive);
+                otherHistories.add(backup);
+                collectFiles(backup, keptFiles);
+            } else if (ownCount >= keptCount
+                    && backup != null
+                    && otherHistories.stream().anyMatch(other -> Histories.containsCommits(other, backup))) {
+                // An image of the disks has the same source as its original, which may have taken this backup.
+                System.out.printf(
+                        "Keeping backup %d, since a later one with commits that this cluster lacks continues it. Delete that one, or %s.%n",
                         number, archive);
                 collectFiles(backup, keptFiles);
             } else if (ownCount >= keptCount && (backup != null || isCorrupt(archive))) {

@@ -1,5 +1,6 @@
 package io.nyala.cli.backup;
 
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.VersionedFile;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
@@ -7,34 +8,39 @@ import io.nyala.daemon.identity.IdentityProviders;
 import io.nyala.rpc.NodeAddress;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where a backup was taken. A copy of a cluster's disks has that cluster's id and history, and differs only in this.
  *
  * @param catalogHosts those of catalog-addresses, with this machine's name in place of a loopback address
  * @param dataDirectory that of the node whose configuration the command has read
+ * @param copyMillis the result of DirectoryOrigin.readCopyMillis for dataDirectory
  */
-record BackupSource(Set<String> catalogHosts, String dataDirectory) {
+record BackupSource(Set<String> catalogHosts, String dataDirectory, long copyMillis) {
     private static final VersionedFile FORMAT = new VersionedFile(1);
+    private static final Pattern BODY = Pattern.compile("([^\n]*)\n(.*)\n([0-9]{1,18})\n", Pattern.DOTALL);
 
     static BackupSource createFrom(Settings settings) throws IOException {
         Set<String> hosts = new TreeSet<>();
         for (NodeAddress address : settings.getValue(DaemonSetting.CATALOG_ADDRESSES)) {
             hosts.add(IdentityProviders.isLoopback(address.host()) ? readHostName() : address.host());
         }
-        return new BackupSource(
-                hosts,
-                settings.getValue(DaemonSetting.DATA_DIRECTORY)
-                        .toAbsolutePath()
-                        .normalize()
-                        .toString());
+        Path dataDirectory =
+                settings.getValue(DaemonSetting.DATA_DIRECTORY).toAbsolutePath().normalize();
+        // The command needs no access to that directory.
+        long copyMillis = Files.isExecutable(dataDirectory) ? DirectoryOrigin.readCopyMillis(dataDirectory) : 0;
+        return new BackupSource(hosts, dataDirectory.toString(), copyMillis);
     }
 
     /** InetAddress.getLocalHost would also resolve the name, which can fail. */
@@ -47,21 +53,30 @@ record BackupSource(Set<String> catalogHosts, String dataDirectory) {
     /** Returns an empty value if file is missing, as in a backup of release 0.5, or damaged. */
     static Optional<BackupSource> findSource(Path file) throws IOException {
         return FORMAT.findContent(file)
-                .map(content -> content.body().split("\n", 2))
-                .map(parts -> new BackupSource(
-                        new TreeSet<>(List.of(parts[0].split(" ", -1))), parts[1].substring(0, parts[1].length() - 1)));
+                .map(content -> BODY.matcher(content.body()))
+                .filter(Matcher::matches)
+                .map(match -> new BackupSource(
+                        new TreeSet<>(List.of(match.group(1).split(" ", -1))),
+                        match.group(2),
+                        Long.parseLong(match.group(3))));
     }
 
     void saveSource(Path file) throws IOException {
-        FORMAT.writeBody(file, String.join(" ", catalogHosts) + "\n" + dataDirectory + "\n");
+        FORMAT.writeBody(file, String.join(" ", catalogHosts) + "\n" + dataDirectory + "\n" + copyMillis + "\n");
     }
 
     /** The replicas of a catalog may be replaced one at a time. */
     boolean matchesSource(BackupSource other) {
-        return dataDirectory.equals(other.dataDirectory) && !Collections.disjoint(catalogHosts, other.catalogHosts);
+        return dataDirectory.equals(other.dataDirectory)
+                && copyMillis == other.copyMillis
+                && !Collections.disjoint(catalogHosts, other.catalogHosts);
     }
 
     String formatSource() {
-        return "data-directory %s and the catalog on %s".formatted(dataDirectory, String.join(", ", catalogHosts));
+        return "data-directory %s (%s) and the catalog on %s"
+                .formatted(
+                        dataDirectory,
+                        copyMillis == 0 ? "the original" : "a copy made at " + Instant.ofEpochMilli(copyMillis),
+                        String.join(", ", catalogHosts));
     }
 }

@@ -50,7 +50,7 @@ final class MemoryMetadataService implements MetadataService {
     }
 
     @Override
-    public synchronized long beginWrite(boolean sync, Duration timeout) {
+    public synchronized long beginWrite(boolean sync, boolean isTemporary, Duration timeout) {
         commitChanges(List.of(new Operation.BeginWrite(new NodeIdentity("warm-up", 0))), List.of(), false);
         return state.getNextWriteId() - 1;
     }

@@ -77,7 +77,7 @@ final class FileImport {
         checkImportsAreRecorded(table);
         ImportOptions options = createOptions(
                 action.isNewOnly() ? context.getScope().getSnapshot().getImportedFiles(table.getId()) : null);
-        long writeId = context.getSession().getCatalogCalls().beginWrite();
+        long writeId = context.getSession().getCatalogCalls().beginWrite(table.isTemporary());
         context.getTransaction().getOpenWrites().addWrite(writeId);
         ImportResult result =
                 context.awaitResult(getFileStore().importFiles(table, options, writeId, ExactText::parseValue));

@@ -13,6 +13,8 @@ import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -248,28 +250,91 @@ class BackupDirectoryTest {
     }
 
     @Test
-    @KnownBug(id = "operations-710", failure = "the backup of the original cluster")
-    void keepSparesTheBackupsOfAnOriginalWithTheSameHostsAndPaths() throws Exception {
-        source.query(CREATE_TABLE);
-        backups.createBackup(source).checkSuccess();
-        Path originalArchive = backups.listFiles("metadata").getFirst();
-        Path originalFile = backups.listFiles("files").getFirst();
-        // From here on, source is the clone: its nodes run on copies of the data directories, at the same paths.
-        source.nodes().killAllNodes();
-        for (String name : List.of("catalog-1", "worker-1")) {
-            source.nodes().replaceDisk(name, source.nodes().copyDisk(name));
-        }
-        // An image of a disk keeps the creation times by which DirectoryOrigin detects a copy, and cp does not.
-        DirectoryOrigin.deleteMark(source.nodes().getDataDirectory("catalog-1").resolve(CatalogServer.DIRECTORY_NAME));
-        DirectoryOrigin.deleteMark(source.nodes().getDataDirectory("worker-1").resolve("metadata"));
-        source.nodes().startAllNodes();
-        source.query("DROP TABLE orders");
+    void keepSparesTheBackupsOfTheOriginalInACopyAtTheSamePaths() throws Exception {
+        Path dataDirectory = source.nodes().getDataDirectory("worker-1");
+        FileTime startTime = Files.getLastModifiedTime(dataDirectory.resolve("lock"));
+        waitUntil(
+                "a copy is later than the resolution of DirectoryOrigin",
+                () -> Instant.now().isAfter(startTime.toInstant().plusSeconds(5)));
+        try {
+            List<Path> originalPaths = backUpAndStartClone(false);
+            backups.createBackup(source, "--keep", 1).checkSuccess();
+            backups.createBackup(source, "--keep", 1).checkSuccess();
 
+            assertThat(originalPaths).allMatch(Files::exists);
+            assertThat(backups.listFiles("metadata"))
+                    .as("the original's backup, and the last one of the copy")
+                    .hasSize(2);
+        } finally {
+            DirectoryOrigin.markOriginal(dataDirectory);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "operations-710", failure = "the backup of the original cluster")
+    void keepSparesTheBackupsOfTheOriginalInAnImageWithTheSameHostsAndPaths() throws Exception {
+        List<Path> originalPaths = backUpAndStartClone(true);
         backups.createBackup(source, "--keep", 1).checkSuccess();
 
-        assertThat(List.of(originalArchive, originalFile))
-                .as("the backup of the original cluster")
-                .allMatch(Files::exists);
+        assertThat(originalPaths).as("the backup of the original cluster").allMatch(Files::exists);
+    }
+
+    @Test
+    void keepSparesTheBackupsThatAnotherHistoryInTheDirectoryContinues() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        source.nodes().killAllNodes();
+        Map<String, Path> imagesByName = copyDisks();
+        source.nodes().startAllNodes();
+        source.query("TRUNCATE orders");
+        backups.createBackup(source).checkSuccess();
+        source.nodes().killAllNodes();
+        startClone(imagesByName, true);
+
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+        assertThat(backups.listFiles("metadata"))
+                .extracting(path -> path.getFileName().toString())
+                .containsExactly("1", "2", "4");
+        assertThat(backups.listFiles("files")).hasSize(1);
+
+        Files.delete(backups.directory().resolve("metadata/2"));
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+        assertThat(backups.listFiles("metadata"))
+                .as("after restarts, without the other history")
+                .hasSize(1);
+    }
+
+    /** Returns the archive and the data file of the original's backup. */
+    private List<Path> backUpAndStartClone(boolean isImage) throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        source.nodes().killAllNodes();
+        startClone(copyDisks(), isImage);
+        return List.of(
+                backups.listFiles("metadata").getFirst(),
+                backups.listFiles("files").getFirst());
+    }
+
+    private static Map<String, Path> copyDisks() {
+        return Map.of(
+                "catalog-1", source.nodes().copyDisk("catalog-1"),
+                "worker-1", source.nodes().copyDisk("worker-1"));
+    }
+
+    /** Makes source the clone: its stopped nodes start on copiesByName, at the same paths, and drop the table orders. */
+    private static void startClone(Map<String, Path> copiesByName, boolean isImage) throws Exception {
+        copiesByName.forEach(source.nodes()::replaceDisk);
+        Path workerDirectory = source.nodes().getDataDirectory("worker-1");
+        // As "nyala cluster start" does, so that the catalog does not wait for later-workers.
+        DirectoryOrigin.deleteMark(source.nodes().getDataDirectory("catalog-1").resolve(CatalogServer.DIRECTORY_NAME));
+        DirectoryOrigin.deleteMark(workerDirectory.resolve("metadata"));
+        if (isImage) {
+            // An image of a disk keeps the creation times by which DirectoryOrigin detects a copy, and cp does not.
+            DirectoryOrigin.deleteMark(workerDirectory);
+        }
+        source.nodes().startAllNodes();
+        source.query("DROP TABLE orders");
     }
 
     @Test

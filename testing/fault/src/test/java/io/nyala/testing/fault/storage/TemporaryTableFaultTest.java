@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -186,7 +185,6 @@ class TemporaryTableFaultTest {
     }
 
     @Test
-    @KnownBug(id = "operations-65", failure = "the removal after a restart of the catalog")
     void aNewLeaderDoesNotRemoveTheStoppedHolderEither(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 3, 1, HEAP_BYTES, Map.of());
                 Connection session = cluster.openConnection(0)) {
@@ -205,7 +203,8 @@ class TemporaryTableFaultTest {
             cluster.resumeNodes("worker-1");
             assertThat(error)
                     .as("the removal after a restart of the catalog")
-                    .hasFieldOrPropertyWithValue("SQLState", "55000");
+                    .hasFieldOrPropertyWithValue("SQLState", "55000")
+                    .hasMessageContaining("temporary table on worker-1");
         }
     }
 

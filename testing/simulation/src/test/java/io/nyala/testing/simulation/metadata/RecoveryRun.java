@@ -287,7 +287,7 @@ final class RecoveryRun implements AutoCloseable {
 
     long beginWrite(String workerName) {
         CompletableFuture<Long> writeId =
-                cluster.getService(workerName).submitWriteStart(true, MetadataService.TIMEOUT);
+                cluster.getService(workerName).submitWriteStart(true, false, MetadataService.TIMEOUT);
         waitFor(writeId);
         return writeId.join();
     }

@@ -234,7 +234,7 @@ enum RecoveryScenario {
     /** worker-0 reports a commit, loses it, and recovers from the two others just before worker-1 completes the majority. */
     private static void revertAfterReport(RecoveryRun run) {
         WorkerMetadataService coordinator = run.cluster.getService("worker-1");
-        CompletableFuture<Long> writeId = coordinator.submitWriteStart(true, MetadataService.TIMEOUT);
+        CompletableFuture<Long> writeId = coordinator.submitWriteStart(true, false, MetadataService.TIMEOUT);
         run.waitFor(writeId);
         run.saveDisks();
         run.addPartition(
@@ -323,7 +323,7 @@ enum RecoveryScenario {
         run.startNodes(leaderNames);
         run.simulator.runFor(RECOVERY_TIME);
         CompletableFuture<Long> lostWriteId =
-                run.cluster.getService("worker-0").submitWriteStart(true, MetadataService.TIMEOUT);
+                run.cluster.getService("worker-0").submitWriteStart(true, false, MetadataService.TIMEOUT);
         boolean hasBegun = run.waitFor(lostWriteId);
         run.isolateNodes(List.of("worker-0"));
         run.killNodes(run.cluster.catalog.names);

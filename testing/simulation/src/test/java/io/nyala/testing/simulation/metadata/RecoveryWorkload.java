@@ -121,7 +121,7 @@ final class RecoveryWorkload implements AutoCloseable {
 
     CompletableFuture<CommitResult> startAppend(String workerName, boolean sync) {
         WorkerMetadataService service = cluster.getService(workerName);
-        return service.submitWriteStart(sync, MetadataService.TIMEOUT)
+        return service.submitWriteStart(sync, false, MetadataService.TIMEOUT)
                 .thenCompose(writeId -> commitRow(service, writeId, sync));
     }
 
@@ -145,7 +145,7 @@ final class RecoveryWorkload implements AutoCloseable {
         if (!files.isEmpty()) {
             DataFile replaced = cluster.simulator.chooseElement(files);
             WorkerMetadataService service = cluster.getService(workerName);
-            service.submitWriteStart(false, MetadataService.TIMEOUT)
+            service.submitWriteStart(false, false, MetadataService.TIMEOUT)
                     .thenCompose(writeId -> service.submitCommit(
                             List.of(new Change.ReplaceFiles(
                                     TABLE_ID,
@@ -159,7 +159,7 @@ final class RecoveryWorkload implements AutoCloseable {
 
     void startAbortedWrite(String workerName) {
         WorkerMetadataService service = cluster.getService(workerName);
-        service.submitWriteStart(true, MetadataService.TIMEOUT).thenAccept(writeId -> {
+        service.submitWriteStart(true, false, MetadataService.TIMEOUT).thenAccept(writeId -> {
             storeFile(writeId, nextRow++);
             service.abortWrite(writeId);
         });
