@@ -88,7 +88,7 @@ class CommitOutcomeSimulationTest {
             run.startNodes(names.subList(0, 1));
             run.simulator.runFor(Duration.ofSeconds(20));
             CompletableFuture<Long> refusedWrite =
-                    run.cluster.getService("worker-0").submitWriteStart(true, MetadataService.TIMEOUT);
+                    run.cluster.getService("worker-0").submitWriteStart(true, false, MetadataService.TIMEOUT);
             run.simulator.runFor(Duration.ofSeconds(3));
             assertThat(NyalaException.from(refusedWrite.exceptionNow()).getSqlState())
                     .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
@@ -96,7 +96,7 @@ class CommitOutcomeSimulationTest {
             run.killNodes(names.subList(0, 1));
             run.startNodes(names.subList(1, 2));
             CompletableFuture<Long> write =
-                    run.cluster.getService("worker-0").submitWriteStart(true, MetadataService.TIMEOUT);
+                    run.cluster.getService("worker-0").submitWriteStart(true, false, MetadataService.TIMEOUT);
             run.simulator.runFor(Duration.ofSeconds(5));
             assertThat(write).isNotDone();
             run.startNodes(names);
