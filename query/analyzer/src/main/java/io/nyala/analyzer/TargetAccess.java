@@ -12,8 +12,10 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.parser.ast.RowAction;
 import io.nyala.parser.ast.Statement;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
+import io.nyala.plan.VisibleKey;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,13 +52,19 @@ final class TargetAccess {
             if (!upsert.keyColumnNames().isEmpty() || upsert.constraintName() != null) {
                 readColumnIds.addAll(PrimaryKey.of(table).columnIds());
             }
+            // As in the check of any new key, only the partitions that the statement writes are searched.
             return ColumnGrant.canReadAllValues(
                             scope.state().getContext().snapshot(),
                             scope.getRoleId(),
                             table,
                             PrimaryKey.of(table).columnIds())
                     ? scan
-                    : new SecurityBarrier(scan, table.getName(), SecurityBarrier.Pruning.DEFERRED, false);
+                    : new SecurityBarrier(
+                            scan,
+                            table.getName(),
+                            BarrierPruning.VISIBLE_KEYS,
+                            VisibleKey.findKeys(scan, _ -> true),
+                            false);
         }
         List<Privilege> commands = new ArrayList<>();
         if (!statement.isMerge()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.optimizer.planner.AdaptivePlanner;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import java.util.Set;
@@ -47,10 +48,9 @@ class PlanChecksTest {
 
     @Test
     void checksNoJoinBelowABarrierThatHidesRows() {
-        assertThat(planBelowBarrier(SecurityBarrier.Pruning.UNRESTRICTED).rowLimits())
-                .isNotEmpty();
-        assertThat(planBelowBarrier(SecurityBarrier.Pruning.DEFERRED)).isEqualTo(PlanChecks.NONE);
-        assertThat(planBelowBarrier(SecurityBarrier.Pruning.NONE)).isEqualTo(PlanChecks.NONE);
+        assertThat(planBelowBarrier(BarrierPruning.UNRESTRICTED).rowLimits()).isNotEmpty();
+        assertThat(planBelowBarrier(BarrierPruning.DEFERRED)).isEqualTo(PlanChecks.NONE);
+        assertThat(planBelowBarrier(BarrierPruning.NONE)).isEqualTo(PlanChecks.NONE);
     }
 
     @Test
@@ -73,11 +73,11 @@ class PlanChecksTest {
                 .containsOnlyOnce("output: broadcast");
     }
 
-    private static PlanChecks planBelowBarrier(SecurityBarrier.Pruning pruning) {
+    private static PlanChecks planBelowBarrier(BarrierPruning pruning) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery analyzed = PlannerFixture.analyzeQuery(SELECTIVE_JOIN, allocator);
         return PlannerFixture.planRoot(
-                        new SecurityBarrier(analyzed.root(), "view", pruning, false),
+                        new SecurityBarrier(analyzed.root(), "view", pruning, Set.of(), false),
                         analyzed.getResultColumns(),
                         allocator,
                         4,

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,11 +44,12 @@ class RollupProposalTest {
                 "SELECT max(1 / (weight - 7)) FROM shipments GROUP BY status",
                 "SELECT count(*) FILTER (WHERE id = 7) FROM shipments GROUP BY status",
                 "SELECT count(*) FROM shipments GROUP BY CASE WHEN status = 1 THEN depot_id END")) {
-            assertThat(listProposals(sql, Pruning.UNRESTRICTED)).as(sql).hasSize(1);
-            assertThat(listProposals(sql, Pruning.DEFERRED)).as(sql).isEmpty();
+            assertThat(listProposals(sql, BarrierPruning.UNRESTRICTED)).as(sql).hasSize(1);
+            assertThat(listProposals(sql, BarrierPruning.DEFERRED)).as(sql).isEmpty();
         }
         assertThat(listProposals(
-                        "SELECT count(*), avg(weight), max(id) FROM shipments GROUP BY status", Pruning.DEFERRED))
+                        "SELECT count(*), avg(weight), max(id) FROM shipments GROUP BY status",
+                        BarrierPruning.DEFERRED))
                 .hasSize(1);
     }
 
@@ -56,8 +57,8 @@ class RollupProposalTest {
     void proposesNoAggregateThatCanFailOverHiddenRows() {
         for (String call : List.of("sum(1e308::float8)", "approx_percentile(1, weight)")) {
             String sql = "SELECT " + call + " FROM shipments GROUP BY status";
-            assertThat(listProposals(sql, Pruning.UNRESTRICTED)).as(sql).hasSize(1);
-            assertThat(listProposals(sql, Pruning.DEFERRED)).as(sql).isEmpty();
+            assertThat(listProposals(sql, BarrierPruning.UNRESTRICTED)).as(sql).hasSize(1);
+            assertThat(listProposals(sql, BarrierPruning.DEFERRED)).as(sql).isEmpty();
         }
     }
 
@@ -89,7 +90,7 @@ class RollupProposalTest {
     }
 
     /** @param pruning that of a security barrier above each scan, or null for no barrier */
-    private static List<Rollup> listProposals(String sql, Pruning pruning) {
+    private static List<Rollup> listProposals(String sql, BarrierPruning pruning) {
         List<Rollup> proposals = new ArrayList<>();
         DerivedData derivedData = new DerivedData() {
             @Override
@@ -114,7 +115,7 @@ class RollupProposalTest {
                 PlanTraversal.rewriteBottomUp(
                         query.root(),
                         node -> pruning != null && node instanceof PlanNode.TableScan
-                                ? new PlanNode.SecurityBarrier(node, "v", pruning, false)
+                                ? new PlanNode.SecurityBarrier(node, "v", pruning, Set.of(), false)
                                 : node),
                 query.getResultColumns(),
                 new PlanningContext(

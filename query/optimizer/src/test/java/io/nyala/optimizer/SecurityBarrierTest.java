@@ -3,17 +3,20 @@ package io.nyala.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.VisibleKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurityBarrierTest {
@@ -22,27 +25,72 @@ class SecurityBarrierTest {
 
     private static final String ORDERS = "(SELECT * FROM orders WHERE kind = 1 ORDER BY id, kind) v";
 
+    /** These views read no row that they hide. */
+    private static final String RECENT_SHIPMENTS =
+            "(SELECT * FROM shipments WHERE day > date '2026-01-01' ORDER BY id, status) v";
+
+    private static final String ALL_ORDERS = "(SELECT * FROM orders ORDER BY id, kind) v";
+
+    private static final String CONDITIONS = " WHERE day = date '2026-01-02' AND weight > 5 AND 1 / weight > 0";
+
     @Test
-    void onlyLeakproofConditionsReachTheScanOfAViewThatHidesRows() {
-        PlannedQuery planned = planView(
-                "SELECT id FROM " + SHIPMENTS + " WHERE day = date '2026-01-02' AND weight > 5 AND 1 / weight > 0");
+    void onlyConditionsOnVisiblePartitionKeysReachTheScanOfAViewThatHidesRows() {
+        PlannedQuery planned = planView("SELECT id FROM " + SHIPMENTS + CONDITIONS);
 
         assertThat(planned.scans().getFirst().files()).hasSize(1);
-        assertThat(PlannerFixture.formatPlan(planned).lines())
-                .filteredOn(line -> line.contains("Scan shipments"))
-                .singleElement()
-                .asString()
-                .contains("status = 1", "weight > 5")
-                .doesNotContain("/");
+        assertThat(formatScan(planned)).contains("status = 1").doesNotContain("/", "weight > 5");
     }
 
     @Test
-    void boundsSelectTheFilesOfALookup() {
-        assertThat(planView("SELECT * FROM " + ORDERS + " WHERE id = 123456")
+    void noConditionReachesTheScanIfThePartitionKeyIsHidden() {
+        PlannedQuery planned =
+                planView("SELECT id FROM " + SHIPMENTS + CONDITIONS, BarrierPruning.DEFERRED, false, Set.of());
+
+        assertThat(planned.scans().getFirst().files()).hasSize(100);
+        assertThat(formatScan(planned)).contains("status = 1").doesNotContain("/", "weight > 5", "2026-01-02");
+    }
+
+    @Test
+    void onlyLeakproofConditionsReachTheScanOfAViewThatAdmitsWholeFiles() {
+        PlannedQuery planned =
+                planView("SELECT id FROM " + RECENT_SHIPMENTS + CONDITIONS, BarrierPruning.DEFERRED, false, Set.of());
+
+        assertThat(planned.scans().getFirst().files()).hasSize(1);
+        assertThat(formatScan(planned)).contains("weight > 5").doesNotContain("/");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PRUNE_PARTITIONS", "PUSH_PREDICATES"})
+    void noConditionReachesAScanThatReadsHiddenPartitionsBecauseOfADisabledRule(OptionalRule rule) {
+        PlannedQuery planned = planView(
+                "SELECT id FROM " + RECENT_SHIPMENTS + CONDITIONS, BarrierPruning.DEFERRED, false, Set.of(rule));
+
+        assertThat(formatScan(planned)).doesNotContain("weight > 5", "2026-01-02");
+        assertThat(PlannerFixture.formatPlan(planned)).contains("Limit all");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"WHERE id = 123456", "ORDER BY id LIMIT 10"})
+    void boundsSelectFilesOnlyIfNoHiddenRowSetsThem(String clause) {
+        assertThat(planView("SELECT * FROM " + ALL_ORDERS + " " + clause)
                         .scans()
                         .getFirst()
                         .files())
                 .hasSize(1);
+        assertThat(planView("SELECT * FROM " + ORDERS + " " + clause)
+                        .scans()
+                        .getFirst()
+                        .files())
+                .hasSize(1000);
+    }
+
+    private static String formatScan(PlannedQuery planned) {
+        List<String> lines = PlannerFixture.formatPlan(planned)
+                .lines()
+                .filter(line -> line.contains("Scan shipments"))
+                .toList();
+        assertThat(lines).hasSize(1);
+        return lines.getFirst();
     }
 
     @ParameterizedTest
@@ -58,10 +106,14 @@ class SecurityBarrierTest {
             })
     void fragmentsDoNotDependOnWhetherAFileMatches(String template) {
         for (String operator : List.of("=", ">=")) {
-            assertThat(describeShape(template.formatted(ORDERS, "v.id " + operator + " 100000000")))
-                    .isEqualTo(describeShape(template.formatted(ORDERS, "v.id " + operator + " 99999999")));
-            assertThat(describeShape(template.formatted(SHIPMENTS, "v.weight " + operator + " 5001")))
-                    .isEqualTo(describeShape(template.formatted(SHIPMENTS, "v.weight " + operator + " 1")));
+            for (String view : List.of(ORDERS, ALL_ORDERS)) {
+                assertThat(describeShape(template.formatted(view, "v.id " + operator + " 100000000")))
+                        .isEqualTo(describeShape(template.formatted(view, "v.id " + operator + " 99999999")));
+            }
+            for (String view : List.of(SHIPMENTS, RECENT_SHIPMENTS)) {
+                assertThat(describeShape(template.formatted(view, "v.weight " + operator + " 5001")))
+                        .isEqualTo(describeShape(template.formatted(view, "v.weight " + operator + " 1")));
+            }
         }
         assertThat(describeShape(template.formatted(SHIPMENTS, "v.day = date '2026-04-11'")))
                 .isEqualTo(describeShape(template.formatted(SHIPMENTS, "v.day = date '2026-04-10'")));
@@ -73,7 +125,7 @@ class SecurityBarrierTest {
                 SELECT * FROM (SELECT DISTINCT customer_id, weight FROM shipments ORDER BY 1, 2) v
                 ORDER BY 2 DESC LIMIT 10""";
 
-        assertThat(PlannerFixture.formatPlan(planView(sql, SecurityBarrier.Pruning.NONE)))
+        assertThat(PlannerFixture.formatPlan(planView(sql, BarrierPruning.NONE, true, Set.of())))
                 .containsSubsequence("Partial Aggregate", "Top 10", "Limit all", "Final Aggregate")
                 .doesNotContain("Top Group Filter");
     }
@@ -92,17 +144,19 @@ class SecurityBarrierTest {
     }
 
     private static PlannedQuery planView(String sql) {
-        return planView(sql, SecurityBarrier.Pruning.DEFERRED);
+        return planView(sql, BarrierPruning.DEFERRED, true, Set.of());
     }
 
-    private static PlannedQuery planView(String sql, SecurityBarrier.Pruning pruning) {
+    private static PlannedQuery planView(
+            String sql, BarrierPruning pruning, boolean areKeysVisible, Set<OptionalRule> disabledRules) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery query = PlannerFixture.analyzeQuery(sql, allocator);
         PlanNode root = PlanTraversal.rewriteBottomUp(
                 query.root(),
                 node -> node instanceof Sort sort && sort.keys().size() == 2
-                        ? new SecurityBarrier(sort.input(), "v", pruning, false)
+                        ? new SecurityBarrier(
+                                sort.input(), "v", pruning, VisibleKey.findKeys(sort, _ -> areKeysVisible), false)
                         : node);
-        return PlannerFixture.planRoot(root, query.getResultColumns(), allocator, 4, Set.of());
+        return PlannerFixture.planRoot(root, query.getResultColumns(), allocator, 4, disabledRules);
     }
 }

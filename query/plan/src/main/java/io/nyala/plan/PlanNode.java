@@ -5,6 +5,7 @@ import io.nyala.function.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -316,23 +317,19 @@ public sealed interface PlanNode {
      *
      * @param canFail whether an error of the view can quote a value of its tables
      */
-    record SecurityBarrier(PlanNode input, String viewName, Pruning pruning, boolean canFail) implements Unary {
-        /** How the operators above may skip rows below. */
-        public enum Pruning {
-            /** The view excludes no row. */
-            UNRESTRICTED,
-            /** What is skipped must not affect the plan. */
-            DEFERRED,
-            /** The view can fail on a row or an external file that it hides, so its error would show what was skipped. */
-            NONE
-        }
-
+    record SecurityBarrier(
+            PlanNode input, String viewName, BarrierPruning pruning, Set<VisibleKey> visibleKeys, boolean canFail)
+            implements Unary {
         public boolean hidesRows() {
-            return pruning != Pruning.UNRESTRICTED;
+            return pruning != BarrierPruning.UNRESTRICTED;
         }
 
-        public boolean permitsPruning() {
-            return pruning != Pruning.NONE;
+        public boolean permitsAllPruning() {
+            return pruning == BarrierPruning.UNRESTRICTED || pruning == BarrierPruning.DEFERRED;
+        }
+
+        public SecurityBarrier withPruning(BarrierPruning newPruning) {
+            return new SecurityBarrier(input, viewName, newPruning, visibleKeys, canFail);
         }
     }
 

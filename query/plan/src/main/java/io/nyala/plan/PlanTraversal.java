@@ -126,7 +126,8 @@ public final class PlanTraversal {
             case PlanNode.RankFilter filter ->
                 new PlanNode.RankFilter(first, filter.partitionBy(), filter.key(), filter.maxRank(), filter.isDense());
             case PlanNode.SecurityBarrier barrier ->
-                new PlanNode.SecurityBarrier(first, barrier.viewName(), barrier.pruning(), barrier.canFail());
+                new PlanNode.SecurityBarrier(
+                        first, barrier.viewName(), barrier.pruning(), barrier.visibleKeys(), barrier.canFail());
             case PlanNode.GroupBounds _ -> node;
             case PlanNode.TopGroupFilter filter ->
                 new PlanNode.TopGroupFilter(first, (RemoteSource) last, filter.ranking());

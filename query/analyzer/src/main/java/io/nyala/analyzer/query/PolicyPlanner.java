@@ -9,7 +9,6 @@ import io.nyala.analyzer.scope.ColumnOrigin;
 import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
-import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.RelationRows.RelationRow;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.ViewExpansion;
@@ -123,7 +122,7 @@ public final class PolicyPlanner {
                             .map(Requirement::condition)
                             .toList()));
         }
-        return ViewBarriers.createBarrier(selectColumns(result, outputs), table.getName(), new PlanErrors(scope));
+        return ViewBarriers.createBarrier(selectColumns(result, outputs), table.getName(), scope);
     }
 
     /**

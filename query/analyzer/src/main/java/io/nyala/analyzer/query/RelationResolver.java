@@ -11,7 +11,6 @@ import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
-import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.RelationNames;
 import io.nyala.analyzer.scope.RelationRows.RelationRow;
@@ -231,7 +230,7 @@ public final class RelationResolver {
             case TableMetadata table -> planTable(table, table.getId());
             case ViewMetadata nestedView ->
                 needsBarrier(nestedView)
-                        ? ViewBarriers.createBarrier(planView(nestedView), nestedView.getName(), new PlanErrors(scope))
+                        ? ViewBarriers.createBarrier(planView(nestedView), nestedView.getName(), scope)
                         : planView(nestedView);
         };
         return nameColumns(

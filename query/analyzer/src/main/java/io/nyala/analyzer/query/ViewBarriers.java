@@ -1,12 +1,16 @@
 package io.nyala.analyzer.query;
 
 import io.nyala.analyzer.scope.PlanErrors;
+import io.nyala.analyzer.scope.Scope;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.authorization.ColumnGrant;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
-import io.nyala.plan.PlanNode.SecurityBarrier.Pruning;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.VisibleKey;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,9 +20,23 @@ import java.util.function.Predicate;
 public final class ViewBarriers {
     private ViewBarriers() {}
 
-    static SecurityBarrier createBarrier(PlanNode view, String viewName, PlanErrors errors) {
+    static SecurityBarrier createBarrier(PlanNode view, String viewName, Scope scope) {
+        PlanErrors errors = new PlanErrors(scope);
         return new SecurityBarrier(
-                view, viewName, choosePruning(view, errors), PlanTraversal.containsNode(view, errors::canFailOnRow));
+                view,
+                viewName,
+                choosePruning(view, errors),
+                VisibleKey.findKeys(view, key -> isReadable(key, scope)),
+                PlanTraversal.containsNode(view, errors::canFailOnRow));
+    }
+
+    private static boolean isReadable(VisibleKey key, Scope scope) {
+        MetadataSnapshot snapshot = scope.state().getContext().snapshot();
+        int userId = scope.state().getUserId();
+        return snapshot.findTable((int) key.tableId())
+                .filter(table -> snapshot.hasPrivilege(userId, table.getSchemaId(), Privilege.USAGE)
+                        && ColumnGrant.canReadAllValues(snapshot, userId, table, List.of(key.columnId())))
+                .isPresent();
     }
 
     /**
@@ -42,11 +60,11 @@ public final class ViewBarriers {
             result = PlanTraversal.rewriteInputs(
                     node, input -> permitPruning(input, snapshot, context, isSingleRow, results));
             if (result instanceof SecurityBarrier barrier
-                    && !barrier.permitsPruning()
-                    && choosePruning(barrier, new PlanErrors(snapshot, context, _ -> false)) == Pruning.NONE
-                    && choosePruning(barrier, new PlanErrors(snapshot, context, _ -> true)) != Pruning.NONE
-                    && choosePruning(barrier, new PlanErrors(snapshot, context, isSingleRow)) != Pruning.NONE) {
-                result = new SecurityBarrier(barrier.input(), barrier.viewName(), Pruning.DEFERRED, barrier.canFail());
+                    && barrier.pruning() == BarrierPruning.NONE
+                    && choosePruning(barrier, new PlanErrors(snapshot, context, _ -> false)) == BarrierPruning.NONE
+                    && choosePruning(barrier, new PlanErrors(snapshot, context, _ -> true)) != BarrierPruning.NONE
+                    && choosePruning(barrier, new PlanErrors(snapshot, context, isSingleRow)) != BarrierPruning.NONE) {
+                result = barrier.withPruning(BarrierPruning.DEFERRED);
             }
             results.put(node, result);
         }
@@ -54,18 +72,18 @@ public final class ViewBarriers {
     }
 
     /** The operators above the last one that excludes rows see only rows that contribute to the view's result. */
-    private static Pruning choosePruning(PlanNode node, PlanErrors errors) {
-        Pruning pruning;
+    private static BarrierPruning choosePruning(PlanNode node, PlanErrors errors) {
+        BarrierPruning pruning;
         switch (node) {
             case PlanNode.TableScan _, PlanNode.Values _, PlanNode.Project _, PlanNode.UnionAll _, SecurityBarrier _ ->
-                pruning = Pruning.UNRESTRICTED;
+                pruning = BarrierPruning.UNRESTRICTED;
             case PlanNode.Aggregate _, PlanNode.Expand _, PlanNode.Window _, PlanNode.Sort _ ->
-                pruning = Pruning.DEFERRED;
+                pruning = BarrierPruning.DEFERRED;
             default -> {
                 return PlanTraversal.containsNode(
                                 node, descendant -> errors.canFailOnRow(descendant) || errors.canFailOnFile(descendant))
-                        ? Pruning.NONE
-                        : Pruning.DEFERRED;
+                        ? BarrierPruning.NONE
+                        : BarrierPruning.DEFERRED;
             }
         }
         for (PlanNode input : node.getInputs()) {

@@ -14,11 +14,15 @@ import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.planner.QueryPlanner;
+import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
+import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.VisibleKey;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayDeque;
@@ -30,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -101,10 +106,13 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
     private long hashRows(Runner runner, TableScan scan, Predicate<Expression> isApplied) {
         List<Column> scanColumns = Plans.mapList(scan.columns(), ScanColumn::column);
         List<Expression> conjuncts = new ArrayList<>();
+        List<Expression> readerConjuncts = new ArrayList<>();
         List<Expression> omittedConjuncts = new ArrayList<>();
-        for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
+        for (Expression wrapped : Expressions.splitConjuncts(scan.filter())) {
+            Expression conjunct = DeferredConditions.unwrapCondition(wrapped);
+            List<Expression> appliedConjuncts = DeferredConditions.isDeferred(wrapped) ? readerConjuncts : conjuncts;
             boolean isUncorrelated = Predicates.usesOnly(conjunct, Set.copyOf(scanColumns));
-            (isUncorrelated && isApplied.test(conjunct) ? conjuncts : omittedConjuncts).add(conjunct);
+            (isUncorrelated && isApplied.test(conjunct) ? appliedConjuncts : omittedConjuncts).add(conjunct);
         }
         List<Column> hashedColumns = Plans.filterList(
                 scanColumns,
@@ -114,6 +122,9 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
         PlanNode rows = Plans.addFilter(
                 new TableScan(0, scan.tableId(), scan.tableName(), scan.columns(), Literal.TRUE, scanColumns, false),
                 conjuncts);
+        if (!readerConjuncts.isEmpty()) {
+            rows = Plans.addFilter(createBarrier(rows, scan.tableName()), readerConjuncts);
+        }
         Column rowHash = scope.columnAllocator().allocateColumn("row_hash", DataType.BIGINT);
         Column sum = scope.columnAllocator()
                 .allocateColumn(
@@ -130,6 +141,14 @@ public record SourceQuery(SnapshotScope scope, PlanNode root, List<Dependency> d
             return ContentDigest.hashFields(
                     result.rows().readBatch(0).getRow(List.of(sum.type()), 0).toString());
         }
+    }
+
+    /** Lets the reader's conditions skip no more of rows than in the statement itself. */
+    private PlanNode createBarrier(PlanNode rows, String tableName) {
+        Set<VisibleKey> visibleKeys = PlanTraversal.findNodes(root, PlanNode.SecurityBarrier.class).stream()
+                .flatMap(barrier -> barrier.visibleKeys().stream())
+                .collect(Collectors.toUnmodifiableSet());
+        return new PlanNode.SecurityBarrier(rows, tableName, BarrierPruning.DEFERRED, visibleKeys, false);
     }
 
     /** Returns the first 64 bits of the MD5 of the row's text. A constant field stands in for an empty list of columns. */

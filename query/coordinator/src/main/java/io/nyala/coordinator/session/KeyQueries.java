@@ -14,6 +14,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
@@ -22,6 +23,7 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -107,7 +109,7 @@ record KeyQueries(StatementContext context, SnapshotScope scope, TableMetadata t
         return new Keys(
                 canReadKeys()
                         ? rows
-                        : new SecurityBarrier(rows, table.getName(), SecurityBarrier.Pruning.DEFERRED, false),
+                        : new SecurityBarrier(rows, table.getName(), BarrierPruning.VISIBLE_KEYS, Set.of(), false),
                 key.selectValues(table, scan.outputs()));
     }
 

@@ -7,8 +7,10 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.VisibleKey;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -76,10 +78,15 @@ final class QueryHistoryScan {
                                     output.type()));
         }
         PlanNode result = new PlanNode.Project(rows, emptyScan.outputs(), values);
+        // The partition key is the date, and /metrics shows everyone when statements run.
         return isSuperuser
                 ? result
                 : new PlanNode.SecurityBarrier(
-                        result, table.getName(), PlanNode.SecurityBarrier.Pruning.DEFERRED, false);
+                        result,
+                        table.getName(),
+                        BarrierPruning.DEFERRED,
+                        VisibleKey.findKeys(result, _ -> true),
+                        false);
     }
 
     private static Expression createEquality(Map<String, Expression> columnsByName, String name, long value) {

@@ -168,7 +168,7 @@ public final class Fragmenter {
         return switch (barrier.pruning()) {
             case UNRESTRICTED -> input;
             case DEFERRED -> new Filter(input, Literal.TRUE);
-            case NONE -> new Limit(input, 0, Long.MAX_VALUE);
+            case VISIBLE_KEYS, NONE -> new Limit(input, 0, Long.MAX_VALUE);
         };
     }
 

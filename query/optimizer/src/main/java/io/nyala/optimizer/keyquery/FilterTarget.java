@@ -4,6 +4,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.optimizer.rule.PredicateTransfer;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Join;
 import io.nyala.plan.PlanNode.ScanColumn;
@@ -11,6 +12,7 @@ import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
+import io.nyala.plan.VisibleKey;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,8 +47,18 @@ record FilterTarget(TableScan scan, Column column, boolean isExchanged) {
             switch (node) {
                 case TableScan scan -> targets.add(new FilterTarget(scan, column, isExchanged));
                 case SecurityBarrier barrier
-                when barrier.pruning() == SecurityBarrier.Pruning.DEFERRED ->
+                when barrier.pruning() == BarrierPruning.DEFERRED ->
                     visitNode(barrier.input(), column, isExchanged, depth + 1);
+                case SecurityBarrier barrier
+                when barrier.pruning() == BarrierPruning.VISIBLE_KEYS -> {
+                    Search search = new Search(state, new ArrayList<>());
+                    // No runtime filter passes this barrier, as if it were an exchange.
+                    search.visitNode(barrier.input(), column, true, depth + 1);
+                    targets.addAll(Plans.filterList(
+                            search.targets,
+                            target -> barrier.visibleKeys()
+                                    .contains(VisibleKey.of(target.scan, target.getScanColumn()))));
+                }
                 case Unary unary
                 when new PredicateTransfer(unary).transferConjunct(column) instanceof Column inputColumn ->
                     visitNode(unary.input(), inputColumn, isExchanged || Plans.groupsRows(unary), depth + 1);

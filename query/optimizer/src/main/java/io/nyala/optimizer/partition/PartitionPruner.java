@@ -164,7 +164,14 @@ public final class PartitionPruner {
         return tablesById.computeIfAbsent(scan.tableId(), id -> ScanTableIds.getTable(context.snapshot(), id));
     }
 
-    private PrunedScan prunePartitions(TableScan scan) {
+    /** Whether the filter of scan selects files by their partition values, and then keeps all their rows. It reads no manifest. */
+    public boolean selectsWholeFiles(TableScan scan) {
+        Set<Column> keyColumns = findKeyColumns(scan);
+        return splitConjuncts(scan.filter()).stream()
+                .allMatch(conjunct -> Predicates.dependsOnlyOn(conjunct, keyColumns));
+    }
+
+    private Set<Column> findKeyColumns(TableScan scan) {
         Set<Column> keyColumns = new HashSet<>();
         for (ScanColumn column : scan.columns()) {
             if ((column.partitionKeyIndex() >= 0 || column.tableColumnId() == SystemColumns.FILE_ID)
@@ -172,6 +179,11 @@ public final class PartitionPruner {
                 keyColumns.add(column.column());
             }
         }
+        return keyColumns;
+    }
+
+    private PrunedScan prunePartitions(TableScan scan) {
+        Set<Column> keyColumns = findKeyColumns(scan);
         List<Expression> keyConjuncts = new ArrayList<>();
         for (Expression conjunct : splitConjuncts(scan.filter())) {
             if (Predicates.dependsOnlyOn(conjunct, keyColumns) && !DeferredConditions.isDeferred(conjunct)) {

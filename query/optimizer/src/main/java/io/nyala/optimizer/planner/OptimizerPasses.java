@@ -30,6 +30,7 @@ import io.nyala.optimizer.rule.PushPredicates;
 import io.nyala.optimizer.rule.RemoveRedundantKeys;
 import io.nyala.optimizer.rule.RemoveRedundantOperators;
 import io.nyala.optimizer.rule.RemoveUnusedSorts;
+import io.nyala.optimizer.rule.RestrictBarrierPruning;
 import io.nyala.optimizer.rule.SimplifyExpressions;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
 import io.nyala.optimizer.rule.SplitDistinctAggregates;
@@ -83,6 +84,9 @@ final class OptimizerPasses {
             runIfEnabled(OptionalRule.PUSH_PREDICATES, state -> new PushPredicates(state.getEvaluationContext()));
     private static final Pass INFER_PREDICATES =
             runIfEnabled(OptionalRule.INFER_PREDICATES, state -> new InferPredicates(state.getEvaluationContext()));
+    private static final Pass RESTRICT_BARRIER_PRUNING = runAlways(
+                    state -> new RestrictBarrierPruning(state.pruner()::selectsWholeFiles))
+            .requireAny(PlanFeature.BARRIER);
     private static final Pass SEPARATE_REPEATED_PLANS =
             runAlways(state -> new SeparateRepeatedPlans(state.sharedPlans(), state.getAllocator()));
     private static final Pass PUSH_FIELDS =
@@ -115,6 +119,7 @@ final class OptimizerPasses {
                     Trigger.ALWAYS,
                     SIMPLIFY_EXPRESSIONS,
                     PUSH_PREDICATES,
+                    RESTRICT_BARRIER_PRUNING,
                     runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))
                             .requireAny(PlanFeature.AGGREGATE_WITHOUT_KEYS)),
             createPhase(
@@ -194,21 +199,25 @@ final class OptimizerPasses {
                             .requireAny(PlanFeature.JOIN)));
 
     /** Rules that read neither statistics nor file lists, for an EXPLAIN that must reveal nothing about the data. */
-    static final List<Phase> DATA_INDEPENDENT = List.of(createPhase(
-            Trigger.ALWAYS,
-            SEPARATE_REPEATED_PLANS,
-            SIMPLIFY_EXPRESSIONS,
-            PUSH_PREDICATES,
-            INFER_PREDICATES,
-            runAlways(_ -> DeferredConditions::unwrapScans),
-            PRUNE_COLUMNS,
-            MERGE_PROJECTIONS));
+    static final List<Phase> DATA_INDEPENDENT = createDataIndependentPhases(
+            RESTRICT_BARRIER_PRUNING, INFER_PREDICATES, runAlways(_ -> DeferredConditions::unwrapScans));
+
+    /** Like DATA_INDEPENDENT, but each scan that emits no hidden row gets the reader's conditions, as DeferredConditions. */
+    static final List<Phase> SOURCE_SCANS =
+            createDataIndependentPhases(runAlways(_ -> new RestrictBarrierPruning(_ -> true)), INFER_PREDICATES);
 
     /** After PREPARATION, gives the expressions of a rollup's query the form that those of other queries have in UseRollups. */
     static final List<Phase> ROLLUP_NORMALIZATION =
             List.of(createPhase(Trigger.ALWAYS, PRUNE_COLUMNS, SIMPLIFY_EXPRESSIONS, PUSH_PREDICATES));
 
     private OptimizerPasses() {}
+
+    private static List<Phase> createDataIndependentPhases(Pass... inferencePasses) {
+        return List.of(
+                createPhase(Trigger.ALWAYS, SEPARATE_REPEATED_PLANS, SIMPLIFY_EXPRESSIONS, PUSH_PREDICATES),
+                createPhase(Trigger.ALWAYS, inferencePasses),
+                createPhase(Trigger.ALWAYS, PRUNE_COLUMNS, MERGE_PROJECTIONS));
+    }
 
     private static Phase createPhase(Trigger trigger, Pass... passes) {
         return new Phase(trigger, List.of(passes));

@@ -85,10 +85,10 @@ public final class QueryPlanner {
         return lines;
     }
 
-    /** Returns the scans of root with their filters and the columns that it needs. No statistics or files affect them. */
+    /** Returns the scans of root with their filters, which may have DeferredConditions, and the columns that it needs. No statistics or files affect them. */
     public static List<PlanNode.TableScan> listScansWithoutData(PlanNode root, PlanningContext context) {
         QueryPlanner planner = new QueryPlanner(root, context, new Corrections());
-        planner.runPhases(OptimizerPasses.DATA_INDEPENDENT);
+        planner.runPhases(OptimizerPasses.SOURCE_SCANS);
         SharedPlans sharedPlans = planner.state.sharedPlans();
         return Stream.concat(
                         Stream.of(planner.plan),

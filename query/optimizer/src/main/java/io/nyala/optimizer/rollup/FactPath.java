@@ -11,6 +11,7 @@ import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.AggregateCall;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ExpressionPrinter;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKind;
@@ -196,7 +197,7 @@ final class FactPath {
     private static List<PlanNode> listFactInputs(PlanNode node) {
         return switch (node) {
             case Project _, Filter _ -> node.getInputs();
-            case PlanNode.SecurityBarrier barrier when barrier.permitsPruning() -> node.getInputs();
+            case PlanNode.SecurityBarrier barrier when barrier.pruning() != BarrierPruning.NONE -> node.getInputs();
             case Join join when join.kind() == JoinKind.INNER -> node.getInputs();
             case Join join when join.kind() == JoinKind.RIGHT -> List.of(join.right());
             case Join join when Plans.isLeftDriven(join.kind()) -> List.of(join.left());

@@ -11,6 +11,7 @@ import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;
@@ -21,22 +22,31 @@ import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.Unary;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanTraversal;
+import io.nyala.plan.VisibleKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Adds to scans the filters that conditions elsewhere imply: a condition on one join key holds for the other, and an
  * OR over several tables restricts each of them. The original conditions stay, so an implied filter that does not reach
- * a scan is dropped. Below a security barrier, only LeakproofConditions are added, as DeferredConditions if it hides rows.
+ * a scan is dropped. Below a security barrier, only LeakproofConditions are added, as DeferredConditions if it hides rows,
+ * and only on its visible keys if its scans read hidden rows.
  */
 public final class InferPredicates implements OptimizerRule {
     private final EvaluationContext context;
     private final ExpressionSimplifier simplifier;
     private int barrierDepth;
     private boolean areRowsHidden;
+
+    /** The enclosing barriers that permit only their visible keys. */
+    private final Deque<SecurityBarrier> keyBarriers = new ArrayDeque<>();
 
     public InferPredicates(EvaluationContext context) {
         this.context = context;
@@ -51,12 +61,9 @@ public final class InferPredicates implements OptimizerRule {
     /** @param implied conditions on the outputs of node; a row that fails one cannot affect the result */
     private PlanNode rewriteNode(PlanNode node, List<Expression> implied) {
         return switch (node) {
-            case TableScan scan ->
-                addToScan(
-                        scan,
-                        barrierDepth == 0 ? implied : Plans.filterList(implied, LeakproofConditions::isLeakproof));
+            case TableScan scan -> addToScan(scan, barrierDepth == 0 ? implied : selectPermitted(scan, implied));
             case SecurityBarrier barrier
-            when !barrier.permitsPruning() || implied.isEmpty() ->
+            when barrier.pruning() == BarrierPruning.NONE || implied.isEmpty() ->
                 PlanTraversal.replaceInput(barrier, new InferPredicates(context).rewritePlan(barrier.input()));
             case SecurityBarrier barrier -> {
                 // What the view's own conditions imply is not deferred.
@@ -65,7 +72,13 @@ public final class InferPredicates implements OptimizerRule {
                 boolean wereRowsHidden = areRowsHidden;
                 areRowsHidden = wereRowsHidden || barrier.hidesRows();
                 barrierDepth++;
+                if (!barrier.permitsAllPruning()) {
+                    keyBarriers.push(barrier);
+                }
                 PlanNode input = rewriteNode(view, implied);
+                if (!barrier.permitsAllPruning()) {
+                    keyBarriers.pop();
+                }
                 areRowsHidden = wereRowsHidden;
                 barrierDepth--;
                 yield PlanTraversal.replaceInput(barrier, input);
@@ -101,6 +114,20 @@ public final class InferPredicates implements OptimizerRule {
             }
             default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
         };
+    }
+
+    private List<Expression> selectPermitted(TableScan scan, List<Expression> implied) {
+        Set<Column> permittedColumns = scan.columns().stream()
+                .filter(column -> keyBarriers.stream()
+                        .allMatch(barrier -> barrier.visibleKeys().contains(VisibleKey.of(scan, column))))
+                .map(PlanNode.ScanColumn::column)
+                .collect(Collectors.toSet());
+        return implied.stream()
+                .filter(LeakproofConditions::isLeakproof)
+                .flatMap(conjunct -> keyBarriers.isEmpty()
+                        ? Stream.of(conjunct)
+                        : splitConjuncts(Predicates.weakenCondition(conjunct, permittedColumns)).stream())
+                .toList();
     }
 
     private PlanNode rewriteJoin(Join join, List<Expression> implied) {

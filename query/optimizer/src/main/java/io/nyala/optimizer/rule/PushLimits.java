@@ -58,7 +58,7 @@ public final class PushLimits implements OptimizerRule {
                 yield limit.offset() == 0 ? topN : PlanTraversal.replaceInput(limit, topN);
             }
             case SecurityBarrier barrier
-            when barrier.permitsPruning() ->
+            when barrier.permitsAllPruning() ->
                 PlanTraversal.replaceInput(barrier, new Limit(barrier.input(), limit.offset(), limit.rowCount()));
             case UnionAll union ->
                 PlanTraversal.replaceInput(
@@ -88,7 +88,7 @@ public final class PushLimits implements OptimizerRule {
         if (averages != null) {
             return pushTopN(averages, keys, rowCount);
         }
-        if (input instanceof SecurityBarrier barrier && barrier.permitsPruning()) {
+        if (input instanceof SecurityBarrier barrier && barrier.permitsAllPruning()) {
             return PlanTraversal.replaceInput(barrier, pushTopN(barrier.input(), keys, rowCount));
         }
         if (input instanceof Join join

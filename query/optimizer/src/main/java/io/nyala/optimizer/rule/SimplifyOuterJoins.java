@@ -56,8 +56,7 @@ public final class SimplifyOuterJoins implements OptimizerRule {
             }
             case Aggregate aggregate ->
                 rewriteInput(aggregate, new HashSet<>(Plans.filterList(aggregate.keys(), rejected::contains)));
-            case SecurityBarrier barrier
-            when barrier.pruning() == SecurityBarrier.Pruning.NONE -> rewriteInput(barrier, Set.of());
+            case SecurityBarrier barrier when !barrier.permitsAllPruning() -> rewriteInput(barrier, Set.of());
             case Sort _, Unnest _, SecurityBarrier _ -> rewriteInput((Unary) node, rejected);
             default -> PlanTraversal.rewriteInputs(node, this::rewritePlan);
         };

@@ -27,6 +27,7 @@ import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
+import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKey;
@@ -174,7 +175,7 @@ public final class DecorrelateSubqueries implements OptimizerRule {
                 new DomainSource(join.left(), new Filter(join.right(), condition), sharedPlans, allocator);
         // The subquery's own conditions must not move down to the rows that guard excludes.
         PlanNode domain =
-                new SecurityBarrier(source.createDomain(guard), "guard", SecurityBarrier.Pruning.UNRESTRICTED, false);
+                new SecurityBarrier(source.createDomain(guard), "guard", BarrierPruning.UNRESTRICTED, Set.of(), false);
         Map<Column, Column> bindings = Plans.zipColumns(source.getColumns(), domain.getOutputColumns());
         UnaryOperator<Expression> binder = expression -> Expressions.replaceColumns(expression, bindings);
         PlanNode subquery = PlanTraversal.rewriteBottomUp(

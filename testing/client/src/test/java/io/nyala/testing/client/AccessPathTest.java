@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringReader;
@@ -198,7 +197,6 @@ class AccessPathTest extends ClientTestBase {
 
     /** The scanned bytes stand for the run time, which the reader can measure. */
     @Test
-    @KnownBug(id = "security-712", failure = "the bytes scanned for a guess above the hidden maximum")
     void workOfAStatementDoesNotDependOnTheBoundsOfHiddenRows() throws SQLException {
         execute(
                 "CREATE TABLE salaries AS SELECT id, id % 2 = 0 AS is_public, CASE id % 2 WHEN 0 THEN 100 ELSE id END AS amount FROM generate_series(1, 7001) id",

@@ -113,9 +113,13 @@ class ViewSecurityTest extends ClientTestBase {
         assertThat(explainScan(sql.formatted("projected")))
                 .contains("part IN", "id < 5")
                 .doesNotContain("long");
-        assertThat(explainScan(sql.formatted("joined")))
-                .contains("part IN", "id < 5")
-                .doesNotContain("long");
+        assertThat(explainScan(sql.formatted("joined"))).doesNotContain("part IN", "id < 5", "long");
+        grantPartitionKey();
+        assertThat(explainScan(sql.formatted("joined"))).contains("part IN").doesNotContain("id < 5", "long");
+    }
+
+    private void grantPartitionKey() throws SQLException {
+        execute("GRANT SELECT (part) ON t TO " + readerName);
     }
 
     private String explainScan(String sql) throws SQLException {
@@ -187,6 +191,7 @@ class ViewSecurityTest extends ClientTestBase {
                 "INSERT INTO t VALUES (7001, 1, 'secret', 7)",
                 "CREATE VIEW unchecked AS SELECT * FROM t WHERE code::int > 0",
                 "GRANT SELECT ON unchecked, allowed TO " + readerName);
+        grantPartitionKey();
 
         for (String rules : List.of("", "check_benefits")) {
             query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
@@ -206,9 +211,12 @@ class ViewSecurityTest extends ClientTestBase {
                 "JOIN (VALUES (2), (7001)) AS keys (id) USING (id)",
                 "JOIN (SELECT id FROM allowed WHERE id < 9) AS keys USING (id)"
             })
-    void comparisonsOfTheReaderSkipRowsOfTheView(String clause) throws SQLException {
-        execute("INSERT INTO t VALUES (7001, 1, 'secret', 7)", "GRANT SELECT ON allowed TO " + readerName);
-        String sql = "SELECT id FROM compared " + clause + " ORDER BY id";
+    void comparisonsOfTheReaderSkipRowsOfAViewThatAdmitsWholeFiles(String clause) throws SQLException {
+        execute(
+                "INSERT INTO t VALUES (7001, 1, 'secret', 7)",
+                "CREATE VIEW partitions AS SELECT * FROM t WHERE part < 7",
+                "GRANT SELECT ON allowed, partitions TO " + readerName);
+        String sql = "SELECT id FROM partitions " + clause + " ORDER BY id";
 
         for (String rules : List.of("", "check_benefits")) {
             query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
@@ -222,6 +230,7 @@ class ViewSecurityTest extends ClientTestBase {
     @Test
     void errorOfTheReaderDoesNotShowWhetherAPartitionExists() throws SQLException {
         execute("INSERT INTO t VALUES (7001, 1, 'secret', 7), (7002, -1, 'secret', 7)");
+        grantPartitionKey();
 
         for (int part : List.of(7, 8)) {
             assertFails(
@@ -232,14 +241,17 @@ class ViewSecurityTest extends ClientTestBase {
         }
     }
 
-    /** md5 counts as fallible. The scan emits all 3000 rows of the view, so it has skipped none by the values of the statement. */
+    /** The scan emits all 3000 rows of the view, so it has skipped none by the values of the statement. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "WHERE id > 7001",
+                "WHERE part = 8",
+                "WHERE code = 'guess'",
                 "WHERE id > (SELECT max(n) FROM generate_series(7001, 7001) n)",
                 "WHERE id IN (SELECT n FROM generate_series(7002, 7003) n)",
                 "JOIN (VALUES (7002), (7003)) AS keys (id) USING (id)",
+                "JOIN (VALUES (8), (9)) AS keys (part) USING (part)",
                 "JOIN (SELECT id FROM allowed WHERE id < 9) AS keys USING (id)",
                 "ORDER BY id LIMIT 1"
             })
@@ -248,7 +260,11 @@ class ViewSecurityTest extends ClientTestBase {
 
         for (String rules : List.of("", "check_benefits")) {
             query(reader, "SET disabled_optimizer_rules = '" + rules + "'");
-            assertThat(countScannedRows("SELECT id FROM filtered " + clause)).isGreaterThanOrEqualTo(3000);
+            for (String viewName : List.of("compared", "filtered")) {
+                assertThat(countScannedRows("SELECT id FROM " + viewName + " " + clause))
+                        .as(viewName)
+                        .isGreaterThanOrEqualTo(3000);
+            }
         }
     }
 
@@ -260,12 +276,13 @@ class ViewSecurityTest extends ClientTestBase {
     }
 
     @Test
-    void partitionKeysPruneUnlessTheViewCanFailOnAnExcludedRow() throws SQLException {
+    void visiblePartitionKeysPruneUnlessTheViewCanFailOnAnExcludedRow() throws SQLException {
         execute(
                 "CREATE VIEW recent AS SELECT * FROM t WHERE id < current_date - date '2000-01-01' + 6000",
                 "CREATE VIEW totals AS SELECT part, sum(id * 2) FROM t WHERE tenant = 0 GROUP BY part",
                 "CREATE VIEW expanded AS SELECT part FROM t, unnest(ARRAY[1, 2]) AS n WHERE tenant = n",
                 "GRANT SELECT ON recent, totals, expanded TO " + readerName);
+        grantPartitionKey();
 
         for (String viewName : List.of("recent", "totals", "expanded")) {
             assertThat(countScannedRows("SELECT * FROM " + viewName + " WHERE part = 1"))
@@ -282,6 +299,7 @@ class ViewSecurityTest extends ClientTestBase {
         execute(
                 "CREATE VIEW configured AS SELECT * FROM t WHERE tenant = 0 OR id = current_setting('application_name')::int",
                 "GRANT SELECT ON configured TO " + readerName);
+        grantPartitionKey();
         query(reader, "SET application_name = 'no number'");
 
         assertFails(reader, "SELECT * FROM configured WHERE part = 7", "22P02");
@@ -299,6 +317,7 @@ class ViewSecurityTest extends ClientTestBase {
     @Test
     void explainIsIndependentOfExcludedRows() throws SQLException {
         String sql = "EXPLAIN ANALYZE SELECT * FROM joined WHERE part = 7 AND code::int = 1";
+        grantPartitionKey();
         List<String> plan = query(reader, sql);
 
         execute("INSERT INTO t VALUES (1, 1, 'secret', 7)");
@@ -316,6 +335,7 @@ class ViewSecurityTest extends ClientTestBase {
     void conditionsPruneAndOnlySuperusersSeeByHowMuch() throws SQLException {
         String sql = "SELECT max(id) AS " + schemaName + " FROM joined WHERE part = 1";
         String countersSql = "SELECT scanned_row_count FROM system.queries WHERE text = '" + sql + "'";
+        grantPartitionKey();
 
         assertThat(query(reader, sql)).containsExactly("5998");
 

@@ -5,7 +5,6 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,7 +107,6 @@ class DamagedReplicaTest {
     }
 
     @Test
-    @KnownBug(id = "security-470", failure = "the outcome for a bound below the hidden maximum")
     void firstReadOfALostFileDoesNotDependOnItsHiddenBounds(@TempDir Path root) throws Exception {
         // The scrub of the shared cluster could report the loss before the first read.
         try (StorageCluster unscrubbedCluster = StorageCluster.start(root, 3, Map.of());
