@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param narrowing null unless DeferredConditions or join keys have selected the files
  * @param partRowCount the most rows of a file that one worker must scan, or WHOLE_FILES
+ * @param areIndexesEnabled false if a security barrier has kept the planner from using the indexes of table
  */
 public record ScanFiles(
-        TableMetadata table, List<ScanFile> files, @Nullable Narrowing narrowing, long partRowCount) {
+        TableMetadata table,
+        List<ScanFile> files,
+        @Nullable Narrowing narrowing,
+        long partRowCount,
+        boolean areIndexesEnabled) {
     public static final long WHOLE_FILES = Long.MAX_VALUE;
 
     /** A file's entry in a plan, in a schedule, in a start message, and among the splits of the worker that scans it. */
@@ -40,7 +45,7 @@ public record ScanFiles(
     }
 
     public ScanFiles(TableMetadata table, List<ScanFile> files) {
-        this(table, files, null, WHOLE_FILES);
+        this(table, files, null, WHOLE_FILES, true);
     }
 
     /** Precedes the listing of fileCount files for a scan. It may wait for the memory. */
@@ -49,7 +54,7 @@ public record ScanFiles(
     }
 
     public ScanFiles withWholeFiles() {
-        return new ScanFiles(table, files, narrowing, WHOLE_FILES);
+        return new ScanFiles(table, files, narrowing, WHOLE_FILES, areIndexesEnabled);
     }
 
     /** Returns files, with FileParts in place of each replicated file of more than partRowCount rows. */
@@ -89,6 +94,7 @@ public record ScanFiles(
                                 narrowing.plannedScan,
                                 Stream.concat(narrowing.keyConditions.stream(), keyConditions.stream())
                                         .toList()),
-                keyConditions.isEmpty() ? partRowCount : WHOLE_FILES);
+                keyConditions.isEmpty() ? partRowCount : WHOLE_FILES,
+                areIndexesEnabled);
     }
 }

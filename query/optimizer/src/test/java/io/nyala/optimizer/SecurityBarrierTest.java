@@ -3,6 +3,7 @@ package io.nyala.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
+import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.Fragment;
@@ -11,9 +12,12 @@ import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.Sort;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.VisibleKey;
+import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -84,6 +88,39 @@ class SecurityBarrierTest {
                 .hasSize(1000);
     }
 
+    @Test
+    void indexIsNotUsedIfItCoversHiddenPartitions() {
+        assertThat(asksForIndex("(SELECT * FROM shipments ORDER BY id, status) v"))
+                .isTrue();
+        assertThat(asksForIndex(RECENT_SHIPMENTS)).isFalse();
+    }
+
+    private static boolean asksForIndex(String view) {
+        AtomicBoolean isAsked = new AtomicBoolean();
+        DerivedData indexes = new DerivedData() {
+            @Override
+            public List<Rollup> listRollups(int tableId) {
+                return List.of();
+            }
+
+            @Override
+            public @Nullable TableIndex findIndex(int tableId, int columnId, DataType type) {
+                isAsked.set(true);
+                return null;
+            }
+        };
+        ColumnAllocator allocator = new ColumnAllocator();
+        AnalyzedQuery query =
+                PlannerFixture.analyzeQuery("SELECT id FROM " + view + " WHERE customer_id = 5", allocator);
+        PlanningContext context = PlannerFixture.createContext(allocator, 4, Set.of());
+        QueryPlanner.planQuery(
+                addBarriers(query, BarrierPruning.DEFERRED, true),
+                query.getResultColumns(),
+                new PlanningContext(
+                        context.snapshot(), context.evaluationContext(), allocator, 4, 1L << 30, Set.of(), indexes));
+        return isAsked.get();
+    }
+
     private static String formatScan(PlannedQuery planned) {
         List<String> lines = PlannerFixture.formatPlan(planned)
                 .lines()
@@ -151,12 +188,16 @@ class SecurityBarrierTest {
             String sql, BarrierPruning pruning, boolean areKeysVisible, Set<OptionalRule> disabledRules) {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery query = PlannerFixture.analyzeQuery(sql, allocator);
-        PlanNode root = PlanTraversal.rewriteBottomUp(
+        return PlannerFixture.planRoot(
+                addBarriers(query, pruning, areKeysVisible), query.getResultColumns(), allocator, 4, disabledRules);
+    }
+
+    private static PlanNode addBarriers(AnalyzedQuery query, BarrierPruning pruning, boolean areKeysVisible) {
+        return PlanTraversal.rewriteBottomUp(
                 query.root(),
                 node -> node instanceof Sort sort && sort.keys().size() == 2
                         ? new SecurityBarrier(
                                 sort.input(), "v", pruning, VisibleKey.findKeys(sort, _ -> areKeysVisible), false)
                         : node);
-        return PlannerFixture.planRoot(root, query.getResultColumns(), allocator, 4, disabledRules);
     }
 }

@@ -25,8 +25,10 @@ public final class NarrowedRows {
     private final PartitionPruner pruner;
     private final TableScan scan;
     private final PrunedScan candidates;
+    private final boolean areIndexesEnabled;
 
-    private NarrowedRows(PartitionPruner pruner, TableScan scan) {
+    private NarrowedRows(PartitionPruner pruner, TableScan scan, boolean areIndexesEnabled) {
+        this.areIndexesEnabled = areIndexesEnabled;
         this.pruner = pruner;
         this.scan = scan;
         candidates = pruner.pruneScan(scan);
@@ -37,7 +39,7 @@ public final class NarrowedRows {
         if (narrowing == null) {
             return files.files().stream().mapToDouble(ScanFile::getLiveRowCount).sum();
         }
-        NarrowedRows rows = new NarrowedRows(pruner, narrowing.plannedScan());
+        NarrowedRows rows = new NarrowedRows(pruner, narrowing.plannedScan(), files.areIndexesEnabled());
         double share = rows.estimateShare(Expressions.splitConjuncts(rows.scan.filter()).stream()
                 .filter(DeferredConditions::isDeferred)
                 .map(DeferredConditions::unwrapCondition)
@@ -139,7 +141,9 @@ public final class NarrowedRows {
             if (isClustered) {
                 return keyCount / Math.min(distinctCount, fileCount);
             }
-            return pruner.hasIndex(scan, scanColumn, keyCount) ? keyCount * rowCount / distinctCount / fileCount : 1;
+            return areIndexesEnabled && pruner.hasIndex(scan, scanColumn, keyCount)
+                    ? keyCount * rowCount / distinctCount / fileCount
+                    : 1;
         }
     }
 }

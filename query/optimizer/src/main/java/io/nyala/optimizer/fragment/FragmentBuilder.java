@@ -126,7 +126,8 @@ final class FragmentBuilder {
                 pruned.getTable(),
                 files,
                 scan == plannedScan ? null : new ScanFiles.Narrowing(plannedScan, List.of()),
-                partRowCount));
+                partRowCount,
+                pruner.getIndexes().areIndexesEnabled(pruned.getTable().getId())));
         logicalScans.add(scan);
         int nodeCount = scan == plannedScan && partRowCount == ScanFiles.WHOLE_FILES
                 ? costModel.estimateScanNodeCount(files.size())

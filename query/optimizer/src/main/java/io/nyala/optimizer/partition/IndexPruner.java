@@ -26,10 +26,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +47,25 @@ public final class IndexPruner {
 
     private final PlanningContext context;
     private final Map<List<Object>, Map<Manifest, Candidates>> candidatesByLookup = new HashMap<>();
+    private final Set<Integer> disabledTableIds = new HashSet<>();
 
     IndexPruner(PlanningContext context) {
         this.context = context;
     }
 
+    /** Makes the statement's scans of tableId use no index. Call before any of them is pruned. */
+    public void disableIndexes(int tableId) {
+        disabledTableIds.add(tableId);
+    }
+
+    public boolean areIndexesEnabled(int tableId) {
+        return !disabledTableIds.contains(tableId);
+    }
+
     /** Returns an index that is worth asking for keyCount values of column in the files of a scan. */
     public @Nullable TableIndex findIndex(PrunedScan files, ScanColumn column, double keyCount) {
         TableIndex index = column.fieldPath().isEmpty()
+                        && areIndexesEnabled(files.getTable().getId())
                 ? context.derivedData()
                         .findIndex(
                                 files.getTable().getId(),

@@ -15,6 +15,7 @@ import io.nyala.optimizer.partition.PruneTopFiles;
 import io.nyala.optimizer.rollup.UseRollups;
 import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.CascadeGroupingSets;
+import io.nyala.optimizer.rule.DisableHiddenIndexes;
 import io.nyala.optimizer.rule.FactorSums;
 import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.FixRecursionColumns;
@@ -120,6 +121,7 @@ final class OptimizerPasses {
                     SIMPLIFY_EXPRESSIONS,
                     PUSH_PREDICATES,
                     RESTRICT_BARRIER_PRUNING,
+                    runAlways(state -> new DisableHiddenIndexes(state.pruner())).requireAny(PlanFeature.BARRIER),
                     runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))
                             .requireAny(PlanFeature.AGGREGATE_WITHOUT_KEYS)),
             createPhase(

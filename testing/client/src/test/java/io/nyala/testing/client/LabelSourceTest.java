@@ -33,6 +33,47 @@ class LabelSourceTest extends ClientTestBase {
         labelled.close();
     }
 
+    /** The digest of s covers hidden rows, which the reader's condition must therefore not select. */
+    @Test
+    void repetitionDoesNotShowWhetherAHiddenRowMatches() throws SQLException {
+        readSourceUnderPolicy("n IN (SELECT n FROM generate_series(1, 2) n)");
+        String sql = "UPDATE t SET v = v + (SELECT count(*) FROM s WHERE v > %d)";
+        for (int guess : List.of(6999, 7000, 6999, 7000)) {
+            query(labelled, "SET load_label = '" + guess + "'");
+            query(labelled, sql.formatted(guess));
+        }
+
+        execute("INSERT INTO s VALUES (3, 7000)");
+
+        for (int guess : List.of(6999, 7000)) {
+            query(labelled, "SET load_label = '" + guess + "'");
+            assertFails(labelled, sql.formatted(guess), "42710");
+        }
+    }
+
+    @Test
+    void repetitionIgnoresTheRowsThatAPolicyOrItsReaderExcludes() throws SQLException {
+        readSourceUnderPolicy("n < 3");
+        String sql = "UPDATE t SET v = v + (SELECT count(*) FROM s WHERE v < 9)";
+        query(labelled, sql);
+
+        execute("INSERT INTO s VALUES (2, 9), (3, 5)");
+
+        query(labelled, sql);
+        assertThat(query("SELECT v FROM t WHERE n = 1")).containsExactly("11");
+    }
+
+    private void readSourceUnderPolicy(String condition) throws SQLException {
+        execute("""
+                CREATE TABLE s AS SELECT 1 n, 5 v;
+                CREATE POLICY visible ON s USING (%2$s);
+                ALTER TABLE s ENABLE ROW LEVEL SECURITY;
+                CREATE ROLE %1$s_reader;
+                GRANT USAGE ON SCHEMA %1$s TO PUBLIC;
+                GRANT ALL ON s, t TO PUBLIC""".formatted(schemaName, condition));
+        query(labelled, "SET ROLE " + schemaName + "_reader");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

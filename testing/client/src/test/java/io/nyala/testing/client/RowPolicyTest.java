@@ -79,10 +79,11 @@ class RowPolicyTest extends ClientTestBase {
     void scalarSubqueryPermitsPruningOnlyWhileItCannotFail() throws SQLException {
         execute(
                 "CREATE TABLE codes AS SELECT '1' AS allowed",
-                "GRANT SELECT ON codes TO PUBLIC",
                 "INSERT INTO t VALUES (7, 2, '1')",
-                "ALTER POLICY even ON t USING (code = (SELECT allowed FROM codes))");
-        String sql = "SELECT id FROM t WHERE id > 6";
+                "CREATE VIEW coded AS SELECT * FROM t WHERE code = (SELECT allowed FROM codes)",
+                "ALTER TABLE t DISABLE ROW LEVEL SECURITY",
+                "GRANT SELECT ON coded TO PUBLIC");
+        String sql = "SELECT id FROM coded WHERE tenant = 2";
         String counterSql = "SELECT scanned_row_count FROM system.queries WHERE user_name = '" + readerName
                 + "' AND text = '" + sql + "' ORDER BY start_time";
         query(reader, "SET query_cache = off");
@@ -94,8 +95,8 @@ class RowPolicyTest extends ClientTestBase {
                 .allSatisfy(rowCount -> assertThat(Long.parseLong(rowCount)).isBetween(1L, 100L));
 
         execute("INSERT INTO codes VALUES ('2')");
-        assertFails(reader, "SELECT id FROM t WHERE id = 5", "21000");
-        assertFails(reader, "SELECT id FROM t WHERE id = 99", "21000");
+        assertFails(reader, "SELECT id FROM coded WHERE tenant = 1", "21000");
+        assertFails(reader, "SELECT id FROM coded WHERE tenant = 99", "21000");
     }
 
     /** Only a hidden row has a weight of 7000. */
@@ -148,7 +149,7 @@ class RowPolicyTest extends ClientTestBase {
                 "CREATE TABLE picks AS SELECT 4 AS id",
                 "GRANT SELECT ON loads, picks TO PUBLIC",
                 "ALTER TABLE loads ENABLE ROW LEVEL SECURITY",
-                "CREATE POLICY visible ON loads USING (weight <> 1)",
+                "CREATE POLICY visible ON loads USING (day <> '2026-01-02')",
                 "CREATE RESOURCE GROUP " + readerName + " WITH (max_scanned_bytes = '100 kB')",
                 "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
         query(reader, "SET disabled_optimizer_rules = 'check_benefits'");
@@ -173,6 +174,10 @@ class RowPolicyTest extends ClientTestBase {
                 "id IN (SELECT id FROM picks)")) {
             assertThat(executeAndRollBack(sql + condition)).as(condition).isEqualTo("00000");
         }
+
+        // Hidden rows now set the bounds of the admitted files, so a lookup scans them all.
+        execute("ALTER POLICY visible ON loads USING (weight <> 1)");
+        assertThat(executeAndRollBack(sql + "id = 4")).isEqualTo("53400");
     }
 
     @Test
@@ -223,6 +228,22 @@ class RowPolicyTest extends ClientTestBase {
         assertThat(query(reader, "SELECT scanned_byte_count FROM system.queries WHERE text LIKE 'INSERT%'"))
                 .hasSize(8)
                 .containsOnly("0");
+
+        execute("ALTER RESOURCE GROUP " + readerName + " SET (max_scanned_bytes = '1 TB')");
+        for (String clause : List.of("", " ON CONFLICT DO NOTHING")) {
+            // 5000000000 is the largest key.
+            assertThat(countScannedBytes("INSERT INTO cards VALUES (5000000003, 0)" + clause))
+                    .as(clause)
+                    .isGreaterThan(100_000);
+        }
+    }
+
+    /** Returns the true count, which only a superuser sees. */
+    private long countScannedBytes(String sql) throws SQLException {
+        assertThat(executeAndRollBack(sql)).isEqualTo("00000");
+        return Long.parseLong(query("SELECT sum(scanned_byte_count) FROM system.queries WHERE user_name = '"
+                        + readerName + "' AND text = $$" + sql + "$$")
+                .getFirst());
     }
 
     /** A file is smaller if a new value repeats a part of a hidden one. */
