@@ -1,6 +1,7 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.nyala.cli.NyalaCommand;
 import java.io.InputStream;
@@ -231,10 +232,11 @@ class RowPolicyTest extends ClientTestBase {
 
         execute("ALTER RESOURCE GROUP " + readerName + " SET (max_scanned_bytes = '1 TB')");
         for (String clause : List.of("", " ON CONFLICT DO NOTHING")) {
-            // 5000000000 is the largest key.
             assertThat(countScannedBytes("INSERT INTO cards VALUES (5000000003, 0)" + clause))
-                    .as(clause)
-                    .isGreaterThan(100_000);
+                    .as("the bytes scanned for a key above the hidden maximum" + clause)
+                    .isCloseTo(
+                            countScannedBytes("INSERT INTO cards VALUES (4999999997, 0)" + clause),
+                            withinPercentage(1));
         }
     }
 

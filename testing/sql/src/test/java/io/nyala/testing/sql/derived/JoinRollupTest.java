@@ -111,12 +111,16 @@ class JoinRollupTest extends DerivedDataTestBase {
 
     @Test
     void isNotUsedWithAConditionFromAboveASecurityBarrier() throws SQLException {
-        String query = "SELECT dock, sum(fee)" + ROWS + " WHERE kind = 1 GROUP BY 1";
+        String query = "SELECT part, sum(fee)" + ROWS + " WHERE kind = 1 GROUP BY 1";
         execute("CREATE ROLLUP totals AS %s; CREATE VIEW fees AS %1$s".formatted(query));
         execute("CREATE ROLE viewer; GRANT ALL ON SCHEMA %s TO viewer; GRANT SELECT ON fees TO viewer"
                 .formatted(schemaName));
-        execute("SET ROLE viewer; SELECT * FROM fees WHERE dock = 1; RESET ROLE");
+        // Only a condition on a readable partition key passes the barrier of a join.
+        execute("GRANT SELECT (part) ON facts TO viewer");
+        execute("SET ROLE viewer; SELECT * FROM fees WHERE part = 1; RESET ROLE");
         assertThat(execute("SELECT use_count FROM system.rollups")).isEqualTo("[[0]]");
+        execute("SET ROLE viewer; SELECT * FROM fees; RESET ROLE");
+        assertThat(execute("SELECT use_count FROM system.rollups")).isEqualTo("[[1]]");
     }
 
     @Test
