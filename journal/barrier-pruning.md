@@ -1,5 +1,7 @@
 # Pruning below a security barrier
 
+The run time showed the bounds that this design hid from the plan. Since [security-712](bugs/security-712-run-time-reveals-bounds.md) it applies only to views that admit whole files, and to readable partition keys.
+
 **Problem.** To close the leak through `/metrics`, a reader's conditions pruned a filtered view only by partition keys. A lookup by the sort key then scanned the table:
 190 ms against the owner's 19, in 20 million rows. With the counters [behind a token](metrics-token.md), pruning by all columns could return.
 
@@ -33,7 +35,7 @@ was the first plan, and is wrong: a scan evaluates the expression of a projectio
 | Lookup by the sort key | 190 / 19 | 29 / 22 |
 | Top 10 | 150 / 53 | 66 / 83 |
 
-Two later runs on 5f32c1ed, with the set-up of [docs/row-security.md](../docs/row-security.md#speed), covered five conditions through a policy and a view. Lookups took 1.05 to 1.43 times the owner's time with the same
+Two later runs on 5f32c1ed, on 20 million rows in 100 files, covered five conditions through a policy and a view. Lookups took 1.05 to 1.43 times the owner's time with the same
 condition, and a top 10 took 0.95 to 1.07 times. The highest ratios are those of a scalar subquery, which first runs alone to prove that it has one row. Against the owner's query without the condition,
 a top 10 takes up to 13 times as long, and so does the owner's with it.
 

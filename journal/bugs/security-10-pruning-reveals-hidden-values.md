@@ -19,7 +19,7 @@ and started fragments all show that, whichever counter is hidden. The only way t
 statement, which makes a view of a large table unusable; `6b86ebf` promises that pruning, and lists the run time as a limit. Likewise,
 the rows that arrive before an error of the view show about where in the scan the failing row lies.
 
-The counters were closed later by a [token](../metrics-token.md). Pruning by all columns returned with [deferred conditions](../barrier-pruning.md). The run time stays a stated limit.
+The counters were closed later by a [token](../metrics-token.md). Pruning by all columns returned with [deferred conditions](../barrier-pruning.md). The run time was closed with [security-712](security-712-run-time-reveals-bounds.md).
 
 **Tests.** `ViewSecurityTest`: 6 of the 8 cases of the error, the case of the select list, and 4 cases of the scanned rows failed before the fix.
 `SecurityBarrierTest` had required that a comparison of an ordinary column

@@ -15,6 +15,5 @@ revealed that file's partition. It walks the files only while some replica set h
 
 `ParquetTreeTest.errorOfAMissingFileDoesNotDependOnHiddenRows` was the `@KnownBug` test, and now also covers views, joins and limits.
 
-**Left.** The read that discovers the loss of all replicas of a managed file still depends on that file's bounds. It must fail, and a read that skips the file cannot know of the loss, so only disabling
-pruning for all tables would hide it. The statement's run time shows the same bounds, for every file.
-`DamagedReplicaTest.firstReadOfALostFileDoesNotDependOnItsHiddenBounds` is its `@KnownBug` test.
+**The first read.** The read that discovers the loss of a managed file depended on that file's bounds, since a read that skips the file cannot know of the loss. With [security-712](security-712-run-time-reveals-bounds.md), a reader's conditions
+skip no file that has a hidden row, except by a partition key that it may read. `DamagedReplicaTest.firstReadOfALostFileDoesNotDependOnItsHiddenBounds` was the `@KnownBug` test, and passes.
