@@ -147,6 +147,7 @@ final class DeletedRows {
                     task.spec(),
                     columns,
                     column -> IcebergFiles.findDefault(task.file(), task.spec(), column),
+                    IcebergFiles.collectNestedIdentities(task.file(), task.spec()),
                     (row, rowIndex) -> {
                         if (deletedKeys.contains(row)) {
                             bitmap.add(rowIndex);
@@ -196,6 +197,7 @@ final class DeletedRows {
                 column -> {
                     throw new ParquetFormatException("it has no column \"" + column.name() + "\"");
                 },
+                Map.of(),
                 (row, _) -> rowConsumer.accept(row));
     }
 
@@ -205,6 +207,7 @@ final class DeletedRows {
             PartitionSpec spec,
             List<Types.NestedField> columns,
             Function<Types.NestedField, @Nullable Object> defaults,
+            Map<Integer, Object> nestedValuesByFieldId,
             ObjIntConsumer<List<Object>> rowConsumer) {
         context.readFile(object, file -> {
             List<DataType> types =
@@ -219,8 +222,8 @@ final class DeletedRows {
                                 || column.equals(MetadataColumns.DELETE_FILE_POS)
                         ? null
                         : IcebergTypes.formatReadOptions(column, nameMapping, spec);
-                FileColumn.Supported stored =
-                        ReadOptions.resolveColumn(file.footer().schema(), column.name(), options);
+                FileColumn.Supported stored = ReadOptions.resolveColumn(
+                        file.footer().schema(), column.name(), options, nestedValuesByFieldId::get);
                 if (stored == null) {
                     constants[index] = defaults.apply(column);
                 } else {

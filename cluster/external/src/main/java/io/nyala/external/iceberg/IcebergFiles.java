@@ -6,21 +6,19 @@ import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.external.table.SourceStatistics;
-import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.read.HybridCalendar;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.type.Interval;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +49,7 @@ final class IcebergFiles {
 
     /** Returns the boxed value of column if file lacks it: that of an identity partition, or else its initial default. */
     static @Nullable Object findDefault(ContentFile<?> file, PartitionSpec spec, Types.NestedField column) {
-        int index = findIdentityIndex(spec, column);
+        int index = findIdentityIndex(spec, column.fieldId());
         Object value = index < 0 ? column.initialDefault() : file.partition().get(index, Object.class);
         return value == null ? null : IcebergTypes.convertValue(column.type(), value);
     }
@@ -61,7 +59,7 @@ final class IcebergFiles {
             ContentFile<?> file, PartitionSpec spec, Types.NestedField column, boolean mayBeMigrated) {
         Long nullCount = findMetric(file.nullValueCounts(), column);
         Type.TypeID typeId = column.type().typeId();
-        int identityIndex = findIdentityIndex(spec, column);
+        int identityIndex = findIdentityIndex(spec, column.fieldId());
         ValueBounds bounds;
         if (typeId == Type.TypeID.FLOAT || typeId == Type.TypeID.DOUBLE || typeId == Type.TypeID.UUID) {
             // The bounds exclude NaN, and writers disagree on the order of UUIDs.
@@ -84,11 +82,11 @@ final class IcebergFiles {
         return new SourceStatistics.ColumnSummary(bounds, nullCount == null ? 0 : nullCount);
     }
 
-    /** Returns the index of the field of spec that is the identity of column, or -1. */
-    static int findIdentityIndex(PartitionSpec spec, Types.NestedField column) {
+    /** Returns the index of the field of spec that is the identity of the field with fieldId, or -1. */
+    static int findIdentityIndex(PartitionSpec spec, int fieldId) {
         List<PartitionField> fields = spec.fields();
         for (int index = 0; index < fields.size(); index++) {
-            if (fields.get(index).sourceId() == column.fieldId()
+            if (fields.get(index).sourceId() == fieldId
                     && fields.get(index).transform().isIdentity()) {
                 return index;
             }
@@ -96,27 +94,18 @@ final class IcebergFiles {
         return -1;
     }
 
-    /** Returns the fields within column whose value, which is not NULL, the partition of file gives. */
-    static List<Integer> listNestedIdentityIds(ContentFile<?> file, PartitionSpec spec, Types.NestedField column) {
-        if (!column.type().isStructType()) {
-            return List.of();
+    /** Returns the boxed values, other than NULL, that the identity partitions of file give to the fields of structs, by field id. */
+    static Map<Integer, Object> collectNestedIdentities(ContentFile<?> file, PartitionSpec spec) {
+        Map<Integer, Object> valuesByFieldId = new HashMap<>();
+        for (PartitionField partitionField : spec.fields()) {
+            Types.NestedField source = spec.schema().findField(partitionField.sourceId());
+            if (source != null
+                    && partitionField.transform().isIdentity()
+                    && spec.schema().asStruct().field(source.fieldId()) == null) {
+                valuesByFieldId.compute(source.fieldId(), (_, _) -> findDefault(file, spec, source));
+            }
         }
-        return IntStream.range(0, spec.fields().size())
-                .filter(index -> spec.fields().get(index).transform().isIdentity()
-                        && file.partition().get(index, Object.class) != null)
-                .mapToObj(index -> spec.fields().get(index).sourceId())
-                .filter(TypeUtil.indexById(column.type().asStructType())::containsKey)
-                .toList();
-    }
-
-    /** Whether stored, which is of type, has the field with fieldId. */
-    static boolean hasField(FileColumn.@Nullable Supported stored, Type type, int fieldId) {
-        return stored instanceof FileColumn.Struct
-                && type.isStructType()
-                && type.asStructType().fields().stream()
-                        .anyMatch(field -> field.fieldId() == fieldId
-                                ? !stored.selectField(field.name()).isAlwaysNull()
-                                : hasField(stored.selectField(field.name()), field.type(), fieldId));
+        return valuesByFieldId;
     }
 
     private static boolean precedesCommonCalendar(Type.TypeID typeId, @Nullable Object minimum) {

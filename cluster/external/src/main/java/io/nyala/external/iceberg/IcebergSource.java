@@ -59,6 +59,7 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -83,6 +84,9 @@ public final class IcebergSource implements TableSource {
     private final NameMapping nameMapping;
     private final boolean verifiesVersions;
     private final Map<Integer, Types.NestedField> fieldsByColumnId = new LinkedHashMap<>();
+
+    /** The ids of fieldsByColumnId and of the fields within them. */
+    private final Set<Integer> shownFieldIds = new HashSet<>();
 
     private final Map<Integer, ColumnMapping> mappingsBySpecId = new ConcurrentHashMap<>();
 
@@ -155,6 +159,7 @@ public final class IcebergSource implements TableSource {
                     : nextColumnId++;
             columns.add(new Column(columnId, name, type, false));
             fieldsByColumnId.put(columnId, field);
+            shownFieldIds.addAll(TypeUtil.indexById(Types.StructType.of(field)).keySet());
             if (table != null
                     && columnId >= table.getNextColumnId()
                     && (field.fieldId() <= state.lastFieldId() || !isSameTable)) {
@@ -238,17 +243,13 @@ public final class IcebergSource implements TableSource {
         });
     }
 
-    /** Adds the files whose bounds an earlier release has derived wrongly, or which it has accepted without checkNestedIdentities. */
+    /** Adds the files whose bounds an earlier release has derived wrongly. */
     private void addOutdatedFileIds(TableMetadata table, SourceStatistics statistics, Set<Long> changedIds) {
         Map<String, List<ManifestEntry>> entriesByUrl =
                 TableSource.streamEntries(table).collect(Collectors.groupingBy(entry -> getKey(entry.file()).url));
         forEachFileWithMetrics(_ -> true, (url, file) -> {
             for (ManifestEntry entry : entriesByUrl.getOrDefault(url, List.of())) {
-                if (!statistics.hasCurrentBounds(entry.attributes(), column -> summarizeColumn(file, column))
-                        || fieldsByColumnId.values().stream()
-                                .anyMatch(field -> !IcebergFiles.listNestedIdentityIds(
-                                                file, metadata.spec(file.specId()), field)
-                                        .isEmpty())) {
+                if (!statistics.hasCurrentBounds(entry.attributes(), column -> summarizeColumn(file, column))) {
                     changedIds.add(entry.file().fileId());
                 }
             }
@@ -335,7 +336,6 @@ public final class IcebergSource implements TableSource {
     private Optional<AddedFile> describeFile(FileScanTask task, DeletedRows deletedRows) {
         IcebergFiles.checkReadable(task.file(), FileFormat.PARQUET);
         ObjectInfo object = IcebergFiles.getObject(context.getStores(), task.file());
-        checkNestedIdentities(task, object);
         long rowCount = task.file().recordCount();
         RoaringBitmap bitmap = deletedRows.computeBitmap(task, object);
         if (bitmap.getLongCardinality() == rowCount) {
@@ -350,26 +350,6 @@ public final class IcebergSource implements TableSource {
                 List.of(),
                 FileAttributes.EMPTY,
                 bitmap));
-    }
-
-    /** Only a whole column can have a value that its file lacks. */
-    private void checkNestedIdentities(FileScanTask task, ObjectInfo object) {
-        for (Types.NestedField column : fieldsByColumnId.values()) {
-            for (int fieldId : IcebergFiles.listNestedIdentityIds(task.file(), task.spec(), column)) {
-                String options = IcebergTypes.formatReadOptions(column, nameMapping, task.spec());
-                if (!context.readFile(
-                        object,
-                        file -> IcebergFiles.hasField(
-                                ReadOptions.resolveColumn(file.footer().schema(), column.name(), options),
-                                column.type(),
-                                fieldId))) {
-                    throw IcebergErrors.createUnsupportedError(
-                                    "the nested field \"%s\", which only the partition of Iceberg file \"%s\" has,"
-                                            .formatted(metadata.schema().findColumnName(fieldId), object.url()))
-                            .withHint("The option exclude_columns omits its column.");
-                }
-            }
-        }
     }
 
     private void forEachRound(Consumer<List<FileScanTask>> action) {
@@ -428,6 +408,11 @@ public final class IcebergSource implements TableSource {
         Map<Integer, Object> defaults = new HashMap<>();
         fieldsByColumnId.forEach((columnId, field) ->
                 defaults.compute(columnId, (_, _) -> IcebergFiles.findDefault(task.file(), task.spec(), field)));
+        IcebergFiles.collectNestedIdentities(task.file(), task.spec()).forEach((fieldId, value) -> {
+            if (shownFieldIds.contains(fieldId)) {
+                defaults.put(ExternalSource.getFieldKey(fieldId), value);
+            }
+        });
         List<String> deletes = task.deletes().stream()
                 .map(file -> file.location() + " " + file.contentOffset())
                 .sorted()

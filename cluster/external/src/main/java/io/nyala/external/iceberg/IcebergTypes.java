@@ -92,9 +92,10 @@ final class IcebergTypes {
     static String formatReadOptions(Types.NestedField column, NameMapping nameMapping, PartitionSpec spec) {
         List<FieldProjection.Field> fields = new ArrayList<>();
         addField(-1, column, "", nameMapping, fields);
-        if (IcebergFiles.findIdentityIndex(spec, column) >= 0 && nameMapping.find(column.fieldId()) != null) {
-            fields.set(0, new FieldProjection.Field(-1, column.fieldId(), "", NO_NAMES));
-        }
+        fields.replaceAll(
+                field -> IcebergFiles.findIdentityIndex(spec, field.id()) >= 0 && nameMapping.find(field.id()) != null
+                        ? new FieldProjection.Field(field.parentId(), field.id(), field.name(), NO_NAMES)
+                        : field);
         return ReadOptions.formatProjection(new FieldProjection(fields));
     }
 

@@ -12,7 +12,8 @@ import java.util.TreeMap;
  *
  * @param version a hash of the object's entity tag, or a file's change time
  * @param revision a hash of all else that determines the entry's rows, such as the delete files that apply to it
- * @param defaultsByColumnId the boxed value of a column if the file lacks it, where that is not NULL
+ * @param defaultsByColumnId the boxed value of a column if the file lacks it, where that is not NULL. It also has those of
+ *     the fields of structs, under getFieldKey
  */
 public record ExternalSource(String url, long version, long revision, Map<Integer, Object> defaultsByColumnId) {
     public static ExternalSource decodeSource(ByteString bytes) {
@@ -26,6 +27,11 @@ public record ExternalSource(String url, long version, long revision, Map<Intege
                 reader.readLong(),
                 reader.readLong(),
                 reader.readMap(reader::readInt, () -> Objects.requireNonNull(reader.readValue())));
+    }
+
+    /** Returns the key in defaultsByColumnId for the struct field with the Parquet field id fieldId. No column has that id. */
+    public static int getFieldKey(int fieldId) {
+        return ~fieldId;
     }
 
     /** The URL comes first and ends with a zero byte, so that the sources of one table have a long common prefix. */

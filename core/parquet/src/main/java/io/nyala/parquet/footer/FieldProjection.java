@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,12 +54,26 @@ public record FieldProjection(List<Field> fields) {
                 .collect(Collectors.joining(";"));
     }
 
-    /** Returns null if the file lacks the column. */
-    FileColumn.@Nullable Supported findColumn(FileSchema schema) {
+    /**
+     * Returns null if the file lacks the column, and constants has no value for any of its fields.
+     *
+     * @param constants as in ReadOptions.resolveColumn
+     */
+    FileColumn.@Nullable Supported findColumn(FileSchema schema, IntFunction<@Nullable Object> constants) {
         return switch (findChild(schema, List.of(), schema.columns(), fields.getFirst())) {
-            case null -> null;
+            case null ->
+                schema.columns().stream()
+                        .filter(FileColumn.Supported.class::isInstance)
+                        .findFirst()
+                        .map(sibling -> describeMissingField(
+                                fields.getFirst(),
+                                ((FileColumn.Supported) sibling).listLeaves().getFirst(),
+                                0,
+                                constants))
+                        .filter(FileColumn.Struct.class::isInstance)
+                        .orElse(null);
             case FileColumn.Supported column ->
-                projectColumn(schema, List.of(column.name()), column, fields.getFirst().id);
+                projectColumn(schema, List.of(column.name()), column, fields.getFirst().id, constants);
             case FileColumn.Unsupported column ->
                 throw new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED,
@@ -67,28 +82,32 @@ public record FieldProjection(List<Field> fields) {
     }
 
     private FileColumn.Supported projectColumn(
-            FileSchema schema, List<String> path, FileColumn.Supported column, int fieldId) {
+            FileSchema schema,
+            List<String> path,
+            FileColumn.Supported column,
+            int fieldId,
+            IntFunction<@Nullable Object> constants) {
         if (column instanceof FileColumn.Repeated list) {
             return new FileColumn.Repeated(
                     list.name(),
                     list.presentLevel(),
                     list.isMap(),
-                    projectColumn(schema, path, list.element(), fieldId));
+                    projectColumn(schema, path, list.element(), fieldId, constants));
         } else if (column instanceof FileColumn.Struct struct) {
-            List<Field> children =
-                    fields.stream().filter(field -> field.parentId == fieldId).toList();
+            List<Field> children = listChildren(fieldId);
             List<FileColumn.Supported> projected = new ArrayList<>();
             for (Field child : children) {
                 int index = findIndex(schema, path, struct.fieldNames(), child);
                 projected.add(
                         index < 0
-                                ? new FileColumn.Absent(
-                                        child.name, struct.listLeaves().getFirst())
+                                ? describeMissingField(
+                                        child, struct.listLeaves().getFirst(), struct.presentLevel(), constants)
                                 : projectColumn(
                                         schema,
                                         appendName(path, struct.fieldNames().get(index)),
                                         struct.fields().get(index),
-                                        child.id));
+                                        child.id,
+                                        constants));
             }
             return new FileColumn.Struct(
                     struct.name(),
@@ -100,6 +119,26 @@ public record FieldProjection(List<Field> fields) {
                 leaf.scalar().type().equals(DataType.BYTEA) && leaf.scalar().valueBytes() == UUID_BYTES
                         ? leaf.scalar().withFormat(PhysicalFormat.FIXED_16, DataType.BYTEA)
                         : leaf.scalar());
+    }
+
+    /** A missing struct is NULL unless constants has a value for one of its fields. */
+    private FileColumn.Supported describeMissingField(
+            Field field, FileColumn.Leaf sibling, int presentLevel, IntFunction<@Nullable Object> constants) {
+        List<Field> children = listChildren(field.id);
+        List<FileColumn.Supported> columns = children.stream()
+                .map(child -> describeMissingField(child, sibling, presentLevel, constants))
+                .toList();
+        return columns.stream().allMatch(FileColumn.Supported::isAlwaysNull)
+                ? new FileColumn.Absent(field.name, sibling, constants.apply(field.id), presentLevel)
+                : new FileColumn.Struct(
+                        field.name,
+                        presentLevel,
+                        children.stream().map(Field::name).toList(),
+                        columns);
+    }
+
+    private List<Field> listChildren(int fieldId) {
+        return fields.stream().filter(field -> field.parentId == fieldId).toList();
     }
 
     private static @Nullable FileColumn findChild(

@@ -48,7 +48,7 @@ public sealed interface FileColumn {
         }
 
         default boolean isAlwaysNull() {
-            return this instanceof Absent
+            return (this instanceof Absent absent && absent.value == null)
                     || (this instanceof Leaf leaf && leaf.scalar.format == PhysicalFormat.ALWAYS_NULL);
         }
 
@@ -133,8 +133,17 @@ public sealed interface FileColumn {
      */
     record Repeated(String name, int presentLevel, boolean isMap, Supported element) implements Supported {}
 
-    /** A field that a struct in the file lacks. The levels of sibling give the shape of the lists around it. */
-    record Absent(String name, Leaf sibling) implements Supported {}
+    /**
+     * A field that a struct in the file lacks. The levels of sibling give the shape of the lists around it.
+     *
+     * @param value the boxed scalar that the field has wherever its struct is not NULL
+     * @param presentLevel that of the struct. Unused if value is null
+     */
+    record Absent(String name, Leaf sibling, @Nullable Object value, int presentLevel) implements Supported {
+        Absent(String name, Leaf sibling) {
+            this(name, sibling, null, 0);
+        }
+    }
 
     /**
      * @param valueBytes the size of a physical value; 0 for BOOLEAN and BYTE_ARRAY

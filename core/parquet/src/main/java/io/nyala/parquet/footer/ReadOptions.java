@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +40,17 @@ public final class ReadOptions {
     /** Returns the column that a mapping's name and options denote, or null if the file is not expected to have it. */
     public static FileColumn.@Nullable Supported resolveColumn(
             FileSchema schema, @Nullable String name, @Nullable String text) {
+        return resolveColumn(schema, name, text, _ -> null);
+    }
+
+    /** @param constants returns the boxed value of a struct's field, by its id in a FieldProjection, if the file lacks that field */
+    public static FileColumn.@Nullable Supported resolveColumn(
+            FileSchema schema, @Nullable String name, @Nullable String text, IntFunction<@Nullable Object> constants) {
         if (name == null) {
             return null;
         } else if (text != null && text.startsWith(FIELD_PREFIX)) {
             return FieldProjection.parseProjection(text.split(",", -1)[0].substring(FIELD_PREFIX.length()))
-                    .findColumn(schema);
+                    .findColumn(schema, constants);
         } else if (schema.findColumn(name) instanceof FileColumn.Supported column) {
             return applyOptions(column, text);
         }

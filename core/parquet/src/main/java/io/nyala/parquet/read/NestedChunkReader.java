@@ -4,6 +4,7 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FileColumn.Leaf;
 import io.nyala.parquet.footer.FileColumn.Repeated;
 import io.nyala.parquet.footer.FileColumn.Struct;
@@ -112,6 +113,11 @@ final class NestedChunkReader implements ChunkReader {
             return slotCount -> assembleLists(reader, slots, elementSlots, elements, slotCount);
         } else if (column.isAlwaysNull()) {
             return slotCount -> ConstantVector.of(type, null, slotCount).toFlat();
+        } else if (column instanceof FileColumn.Absent absent) {
+            EntryReader reader = getLevelSources(column, firstReaderIndex).getFirst();
+            return slotCount -> ConstantVector.of(type, absent.value(), slotCount)
+                    .toFlat()
+                    .withNulls(findNulls(reader, slots, absent.presentLevel(), slotCount));
         }
         EntryReader reader = new EntryReader(new LeafReader((Leaf) column, type, requiresExactValues));
         entryReaders.add(reader);

@@ -76,15 +76,15 @@ final class ScanColumnSource {
         }
         String name = split.mapping().findName(column.tableColumnId());
         String options = split.mapping().findReadOptions(column.tableColumnId());
-        FileColumn.Supported stored =
-                name == null ? null : ReadOptions.resolveColumn(Objects.requireNonNull(schema), name, options);
+        FileColumn.Supported stored = name == null
+                ? null
+                : ReadOptions.resolveColumn(
+                        Objects.requireNonNull(schema),
+                        name,
+                        options,
+                        fieldId -> findDefault(split, ExternalSource.getFieldKey(fieldId)));
         if (stored == null) {
-            setConstant(
-                    name != null && split.file() instanceof DataFile file
-                            ? ExternalSource.decodeSource(file.externalSource())
-                                    .defaultsByColumnId()
-                                    .get(column.tableColumnId())
-                            : null);
+            setConstant(name == null ? null : findDefault(split, column.tableColumnId()));
             return;
         }
         constant = null;
@@ -102,6 +102,15 @@ final class ScanColumnSource {
                     && !selected.getType().equals(type)
                     && type.containsKind(kind -> kind.isCharacter() || kind.isJson());
         }
+    }
+
+    /** @param key of ExternalSource.defaultsByColumnId */
+    private static @Nullable Object findDefault(ScanSplit split, int key) {
+        return split.file() instanceof DataFile file
+                ? ExternalSource.decodeSource(file.externalSource())
+                        .defaultsByColumnId()
+                        .get(key)
+                : null;
     }
 
     ValueBounds getBounds(RowGroup rowGroup) {

@@ -4,9 +4,7 @@ import static io.nyala.testing.lake.IcebergTables.appendRow;
 import static io.nyala.testing.lake.IcebergTables.createRecord;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +24,7 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -77,40 +76,71 @@ class IcebergEntriesTest extends IcebergTestBase {
     }
 
     @Test
-    void nestedFieldThatOnlyThePartitionHasIsRefused() throws Exception {
-        addFileWithoutNestedPartitionField();
-        assertFails("REFRESH TABLE t", "0A000").hasMessageContaining("\"origin.region\"");
-    }
-
-    @Test
-    @KnownBug(id = "lake-721", failure = "\"origin.region\"")
     void nestedFieldThatOnlyThePartitionHasGetsItsValue() throws Exception {
-        addFileWithoutNestedPartitionField();
-        assertThatCode(() -> execute("REFRESH TABLE t")).doesNotThrowAnyException();
-        assertThat(queryRows("SELECT origin.dock, origin.region FROM t")).containsExactlyInAnyOrder("1|east", "7|west");
-    }
-
-    /** Creates the external table t, and then commits a file of the partition west that lacks origin.region. */
-    private void addFileWithoutNestedPartitionField() throws Exception {
-        Types.StructType origin = Types.StructType.of(
-                optional(2, "dock", Types.IntegerType.get()), optional(3, "region", Types.StringType.get()));
-        Schema schema = new Schema(optional(1, "origin", origin));
+        Types.StructType address = Types.StructType.of(
+                optional(5, "region", Types.StringType.get()), optional(6, "zip", Types.IntegerType.get()));
+        Types.StructType origin =
+                Types.StructType.of(optional(3, "dock", Types.IntegerType.get()), optional(4, "address", address));
+        Schema schema = new Schema(optional(1, "id", Types.IntegerType.get()), optional(2, "origin", origin));
         Table table = createTable(
                 "t",
                 schema,
                 PartitionSpec.builderFor(schema)
-                        .identity("origin.region", "region")
+                        .identity("origin.address.region", "region")
                         .build(),
                 2);
-        appendRow(table, createRecord(origin, 1, "east"));
+        table.updateProperties()
+                .set("schema.name-mapping.default", NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        appendRow(table, 1, createRecord(origin, 1, createRecord(address, "east", 10)));
         execute(formatCreate("t"));
-        assertThat(queryRows("SELECT origin.region FROM t")).containsExactly("east");
+        String dockIds = "FIELD_IDS {id: 1, origin: {__duckdb_field_id: 2, dock: 3%s}}";
         addFile(
                 table,
                 writeParquet(
-                        directory.resolve("a.parquet"),
-                        "SELECT {'dock': 7} AS origin",
-                        "FIELD_IDS {origin: {__duckdb_field_id: 1, dock: 2}}"));
+                        directory.resolve("field.parquet"),
+                        "SELECT 2 AS id, {'dock': 2, 'address': {'zip': 20}} AS origin",
+                        dockIds.formatted(", address: {__duckdb_field_id: 4, zip: 6}")));
+        addFile(
+                table,
+                writeParquet(
+                        directory.resolve("struct.parquet"),
+                        "SELECT 3 AS id, {'dock': 3} AS origin",
+                        dockIds.formatted("")));
+        addFile(table, writeParquet(directory.resolve("column.parquet"), "SELECT 4 AS id", "FIELD_IDS {id: 1}"));
+        addFile(
+                table,
+                writeParquet(
+                        directory.resolve("null.parquet"),
+                        "SELECT 5 AS id, NULL::struct(dock int) AS origin",
+                        dockIds.formatted("")));
+        addFile(
+                table,
+                writeParquet(
+                        directory.resolve("mapped.parquet"),
+                        "SELECT 6 AS id, {'address': {'region': NULL::text}} AS origin"));
+
+        execute("REFRESH TABLE t");
+
+        assertThat(queryRows("SELECT id, coalesce(origin.address.region, '-') FROM t ORDER BY id"))
+                .containsExactly("1|east", "2|west", "3|west", "4|west", "5|-", "6|west");
+        assertThat(queryRows(
+                        "SELECT to_json(origin) FROM t WHERE origin.address.region = 'west' AND id < 5 ORDER BY id"))
+                .containsExactly(
+                        "{\"dock\":2,\"address\":{\"region\":\"west\",\"zip\":20}}",
+                        "{\"dock\":3,\"address\":{\"region\":\"west\",\"zip\":null}}",
+                        "{\"dock\":null,\"address\":{\"region\":\"west\",\"zip\":null}}");
+
+        StructLike west = createRecord(table.spec().partitionType(), "west");
+        Types.StructType key =
+                schema.select("origin.address.region").findType("origin").asStructType();
+        IcebergTables.deleteEqualRows(
+                table,
+                west,
+                "origin.address.region",
+                createRecord(key, createRecord(key.fieldType("address").asStructType(), "west")));
+        execute("REFRESH TABLE t");
+        assertThat(queryRows("SELECT id FROM t ORDER BY id")).containsExactly("1", "5");
     }
 
     @Test
