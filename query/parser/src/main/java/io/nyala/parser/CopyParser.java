@@ -1,5 +1,6 @@
 package io.nyala.parser;
 
+import io.nyala.common.NameLists;
 import io.nyala.common.SqlState;
 import io.nyala.parser.Token.Kind;
 import io.nyala.parser.ast.QualifiedName;
@@ -84,7 +85,14 @@ final class CopyParser {
     }
 
     private static String parseColumnNames(TokenStream tokens) {
-        return tokens.acceptToken("*") ? "*" : String.join(",", tokens.parseList(SessionParser::parseSettingValue));
+        if (tokens.acceptToken("*")) {
+            return "*";
+        }
+        return String.join(
+                ",",
+                tokens.parseList(_ -> tokens.isAt(Kind.STRING)
+                        ? tokens.readText(Kind.STRING)
+                        : NameLists.escapeName(SessionParser.parseSettingValue(tokens))));
     }
 
     static void putOption(TokenStream tokens, Map<String, String> options, String name, String value) {

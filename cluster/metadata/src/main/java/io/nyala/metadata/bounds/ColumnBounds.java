@@ -15,7 +15,10 @@ public interface ColumnBounds {
 
     /** For a column that files hold. */
     static ColumnBounds ofStoredColumn(TableMetadata table, Manifest manifest, int columnId, DataType type) {
-        return PackedBounds.readBounds(table, manifest, columnId, type);
+        ColumnBounds stored = PackedBounds.readBounds(table, manifest, columnId, type);
+        return ZonedBounds.hasWriterZone(table, columnId, type)
+                ? new ZonedBounds(stored, table, manifest, columnId)
+                : stored;
     }
 
     ValueBounds getManifestBounds();

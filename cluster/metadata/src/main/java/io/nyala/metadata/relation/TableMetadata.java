@@ -37,6 +37,9 @@ public non-sealed interface TableMetadata extends Relation {
 
     ColumnMapping getColumnMapping(int columnMappingId);
 
+    /** The ids of the column mappings range from 0 to this count, exclusive. */
+    int getColumnMappingCount();
+
     List<Manifest> getManifests();
 
     default Stream<DataFile> streamFiles() {

@@ -98,6 +98,11 @@ public final class TableState implements TableMetadata {
     }
 
     @Override
+    public int getColumnMappingCount() {
+        return mappingBlobs.size();
+    }
+
+    @Override
     public List<Manifest> getManifests() {
         Decoded decoded = findDecoded();
         List<Manifest> manifests = decoded == null ? null : decoded.manifests;

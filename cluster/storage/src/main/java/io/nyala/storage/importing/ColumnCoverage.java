@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import io.nyala.common.NameLists;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
@@ -34,7 +35,7 @@ public record ColumnCoverage(List<String> excludedNames, Consumer<String> warnin
     /** @param optionValue names separated by commas, or null without the option */
     public static ColumnCoverage parseOption(@Nullable String optionValue, Consumer<String> warningSink) {
         return new ColumnCoverage(
-                optionValue == null || optionValue.isEmpty() ? List.of() : List.of(optionValue.split(",", -1)),
+                optionValue == null || optionValue.isEmpty() ? List.of() : NameLists.splitNames(optionValue),
                 warningSink);
     }
 

@@ -26,17 +26,13 @@ import io.nyala.vector.Batch;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.Extremes;
 import io.nyala.vector.FlatVector;
-import io.nyala.vector.LongVector;
 import io.nyala.vector.NestedVector;
-import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
-import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a whole file before it is imported, so that no later query can fail on it or be misled by its statistics. */
@@ -44,7 +40,6 @@ final class FileInspector {
     static final String REWRITE_HINT = "nyala load converts and rewrites such a file.";
 
     /** The distance between the offsets -12:00 and +14:00. */
-    private static final long MAX_ZONE_CHANGE_MICROS = TimeUnit.HOURS.toMicros(26);
 
     /** @param keyValues the one nullable value of each partition key column that the file contains */
     record Inspection(
@@ -102,15 +97,9 @@ final class FileInspector {
                 }
             } else if (source != null) {
                 int columnIndex = layout.columns().indexOf(column);
-                boolean hasWriterZone =
-                        findWriterZone(column, source) != null && column.type().equals(DataType.TIMESTAMP);
                 readColumn(column, source, (vector, values, extremes) -> {
                     collector.addVector(columnIndex, vector, values, extremes);
-                    if (hasWriterZone && extremes != null && extremes.hasValue()) {
-                        bounds.addBounds(columnIndex, widenBounds((LongVector) values, extremes));
-                    } else {
-                        bounds.addVector(columnIndex, values);
-                    }
+                    bounds.addVector(columnIndex, values);
                 });
                 namesByColumnId.put(column.id(), source.name());
                 String readOptions = ReadOptions.formatOptions(source, column.type(), findWriterZone(column, source));
@@ -174,14 +163,6 @@ final class FileInspector {
                 pool.recycleArrays();
             }
         }
-    }
-
-    /** Each scan converts the timestamps by the zone rules of its JDK, so their bounds must hold under later rules too. */
-    private static ValueBounds widenBounds(LongVector timestamps, Extremes extremes) {
-        return ValueBounds.ofRange(
-                timestamps.values()[extremes.minimumRow()] - MAX_ZONE_CHANGE_MICROS,
-                timestamps.values()[extremes.maximumRow()] + MAX_ZONE_CHANGE_MICROS,
-                extremes.hasNull());
     }
 
     private @Nullable WriterZone findWriterZone(Column column, FileColumn.Supported source) {

@@ -183,10 +183,11 @@ record StagingDirectory(Path importDirectory, String workerName, long writeId) {
             // The file system has no hard links, or another user owns source.
             if (LinuxFiles.tryRenameWithoutReplacing(source, target)) {
                 return;
-            } else if (FileLookups.exists(target, LinkOption.NOFOLLOW_LINKS)) {
-                throw new FileAlreadyExistsException(target.toString());
             }
-            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            // It has no such rename either, as with some FUSE drivers. A copy creates target exclusively.
+            Files.copy(source, target);
+            DurableFiles.syncPath(target);
+            DurableFiles.syncPath(Objects.requireNonNull(target.getParent()));
         }
         Files.deleteIfExists(source);
     }

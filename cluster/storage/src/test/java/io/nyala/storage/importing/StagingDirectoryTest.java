@@ -16,7 +16,10 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class StagingDirectoryTest {
     private static final int WORKER_COUNT = 4;
@@ -65,9 +68,33 @@ class StagingDirectoryTest {
 
     @Test
     void neverReplacesAFileThatAppearsDuringTheMove(@TempDir Path directory) throws Exception {
+        assertMovesReplaceNoFile(directory, directory);
+    }
+
+    /** Neither a link nor a rename leaves a file system. */
+    @Test
+    void neverReplacesAFileWhereLinksAndRenamesFail(
+            @TempDir Path sourceDirectory, @TempDir(factory = MemoryDirectoryFactory.class) Path directory)
+            throws Exception {
+        assertMovesReplaceNoFile(sourceDirectory, directory);
+        StagingDirectory.moveWithoutReplacing(
+                Files.writeString(sourceDirectory.resolve("last"), "staged"), directory.resolve("last"));
+        assertThat(directory.resolve("last")).hasContent("staged");
+        assertThat(sourceDirectory.resolve("last")).doesNotExist();
+    }
+
+    static class MemoryDirectoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "nyala-");
+        }
+    }
+
+    private static void assertMovesReplaceNoFile(Path sourceDirectory, Path directory) throws Exception {
         try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
             for (int index = 0; index < 2000; index++) {
-                Path source = Files.writeString(directory.resolve("source" + index), "staged");
+                Path source = Files.writeString(sourceDirectory.resolve("source" + index), "staged");
                 Path target = directory.resolve("target" + index);
                 Phaser barrier = new Phaser(2);
                 Future<?> move = executor.submit(() -> {

@@ -4,6 +4,7 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Names;
+import io.nyala.vector.type.TypeKind;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -168,6 +169,11 @@ public sealed interface FileColumn {
             boolean isUnconstrainedNumeric) {
         ScalarType(Type physicalType, int valueBytes, PhysicalFormat format, DataType type, int decimalScale) {
             this(physicalType, valueBytes, format, type, decimalScale, null, null, false, false, null, false);
+        }
+
+        /** Whether a value would lose its unit as targetType, which a scan of an external file refuses. */
+        public boolean losesUnit(DataType targetType) {
+            return (durationUnit != null && targetType.kind() != TypeKind.INTERVAL) || isPandasPeriod || isMonthCount;
         }
 
         ScalarType withHybridCalendar(ZoneId zone) {

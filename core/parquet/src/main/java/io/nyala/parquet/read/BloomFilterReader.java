@@ -54,7 +54,9 @@ final class BloomFilterReader {
             case UUID -> true;
             default -> false;
         };
-        return isUsable && scalar.hybridCalendarZone() == null ? new BloomFilterReader(scalar, buffers) : null;
+        return isUsable && scalar.hybridCalendarZone() == null && !scalar.losesUnit(type)
+                ? new BloomFilterReader(scalar, buffers)
+                : null;
     }
 
     /**

@@ -132,7 +132,10 @@ final class StatisticsReader {
 
     private @Nullable Object decodeBound(byte @Nullable [] bytes, boolean isMaximum) {
         ScalarType scalar = column.scalar();
-        if (bytes == null || !ORDERED_FORMATS.contains(scalar.format()) || type.kind() == TypeKind.CHAR) {
+        if (bytes == null
+                || !ORDERED_FORMATS.contains(scalar.format())
+                || type.kind() == TypeKind.CHAR
+                || scalar.losesUnit(type)) {
             return null;
         } else if (type.getPhysicalType() == PhysicalType.BYTES) {
             return ByteString.copyFrom(bytes);

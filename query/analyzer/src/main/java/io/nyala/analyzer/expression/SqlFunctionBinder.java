@@ -19,6 +19,7 @@ import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.text.SqlQuoting;
+import io.nyala.function.type.TypeCategory;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
@@ -26,6 +27,7 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.vector.type.DataType;
+import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -237,7 +240,14 @@ public final class SqlFunctionBinder {
         Map.Entry<Integer, List<CatalogObject>> best = candidatesByScore.lastEntry();
         if (best == null || best.getKey() < 0) {
             return null;
-        } else if (best.getValue().size() > 1) {
+        }
+        List<CatalogObject> finalists = best.getValue();
+        for (int index = 0; index < arguments.size() && finalists.size() > 1; index++) {
+            if (arguments.get(index).type().equals(DataType.UNKNOWN)) {
+                finalists = selectForUntypedArgument(finalists, index);
+            }
+        }
+        if (finalists.size() > 1) {
             throw new NyalaException(
                             SqlState.AMBIGUOUS_FUNCTION,
                             "function "
@@ -249,7 +259,25 @@ public final class SqlFunctionBinder {
                                     + " is not unique")
                     .withHint("Add explicit type casts.");
         }
-        return best.getValue().getFirst();
+        return finalists.getFirst();
+    }
+
+    /** As in PostgreSQL, a string type wins, or else the preferred type if all are of one category. Returns at least one candidate. */
+    private static List<CatalogObject> selectForUntypedArgument(List<CatalogObject> candidates, int argumentIndex) {
+        Function<CatalogObject, TypeKind> kindFinder = object -> SqlFunction.decodeFunction(object)
+                .parameterTypes()
+                .get(argumentIndex)
+                .kind();
+        Map<TypeCategory, List<CatalogObject>> candidatesByCategory =
+                candidates.stream().collect(Collectors.groupingBy(kindFinder.andThen(TypeCategory::of)));
+        if (candidatesByCategory.size() > 1 && !candidatesByCategory.containsKey(TypeCategory.STRING)) {
+            return candidates;
+        }
+        List<CatalogObject> inCategory = candidatesByCategory.getOrDefault(TypeCategory.STRING, candidates);
+        List<CatalogObject> preferred = inCategory.stream()
+                .filter(object -> TypeCategory.isPreferred(kindFinder.apply(object)))
+                .toList();
+        return preferred.isEmpty() ? inCategory : preferred;
     }
 
     /** Returns -1 unless types accept arguments. Exact matches count most, and then conversions to a preferred type. */

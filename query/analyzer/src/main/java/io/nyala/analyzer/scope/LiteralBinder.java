@@ -31,6 +31,7 @@ import io.nyala.vector.codec.ValueCodec;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -179,24 +180,35 @@ public final class LiteralBinder {
                 : valueFinder.apply(cast));
     }
 
-    /** Throws if the value is a relation that has been dropped, whose OID would silently match nothing. */
+    /** Throws if the value names a relation or schema that has been dropped, whose OID would silently match nothing. */
     private static @Nullable Object findRecordedValue(
             Map<TypedText, Object> values, Cast cast, AnalysisContext context) {
         TypedText literal = getTypedText(cast);
         Object value = values.get(literal);
-        if (cast.type().kind() == TypeKind.REGCLASS
-                && value instanceof Long oid
-                && oid >= MetadataSnapshot.FIRST_OBJECT_ID
-                && oid < FIRST_KEY_OID
-                && !literal.text().equals(oid.toString())
-                && context.snapshot().findRelation(oid.intValue()).isEmpty()
-                && context.snapshot().getObjects().findObject(oid.intValue()).isEmpty()) {
-            throw new NyalaException(
-                            SqlState.UNDEFINED_TABLE,
-                            "the relation that the literal '" + literal.text() + "' named has been dropped")
-                    .withHint("Define the view, policy or function that has the literal again.");
+        TypeKind kind = (cast.type().kind() == TypeKind.ARRAY ? cast.type().getElementType() : cast.type()).kind();
+        if (kind != TypeKind.REGCLASS && kind != TypeKind.REGNAMESPACE) {
+            return value;
+        }
+        List<String> words = List.of(literal.text().split("\\W+", -1));
+        for (Object element : value instanceof List<?> elements ? elements : Collections.singletonList(value)) {
+            if (element instanceof Long oid && !words.contains(oid.toString()) && isDropped(context.snapshot(), oid)) {
+                boolean isSchema = kind == TypeKind.REGNAMESPACE;
+                throw new NyalaException(
+                                isSchema ? SqlState.INVALID_SCHEMA_NAME : SqlState.UNDEFINED_TABLE,
+                                "the %s that the literal '%s' named has been dropped"
+                                        .formatted(isSchema ? "schema" : "relation", literal.text()))
+                        .withHint("Define the view, policy or function that has the literal again.");
+            }
         }
         return value;
+    }
+
+    private static boolean isDropped(MetadataSnapshot snapshot, long oid) {
+        return oid >= MetadataSnapshot.FIRST_OBJECT_ID
+                && oid < FIRST_KEY_OID
+                && snapshot.findRelation((int) oid).isEmpty()
+                && snapshot.findSchema((int) oid).isEmpty()
+                && snapshot.getObjects().findObject((int) oid).isEmpty();
     }
 
     /** Returns expression as a cast of a string literal, or null if it is not one. */

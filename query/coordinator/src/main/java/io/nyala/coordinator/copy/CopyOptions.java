@@ -1,5 +1,6 @@
 package io.nyala.coordinator.copy;
 
+import io.nyala.common.NameLists;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.vector.type.DataType;
@@ -139,7 +140,7 @@ public record CopyOptions(
     private static Set<Integer> parseColumns(@Nullable String list, List<String> columnNames) {
         Set<Integer> indexes = new HashSet<>();
         if (list != null) {
-            for (String name : list.equals("*") ? columnNames : List.of(list.split(",", -1))) {
+            for (String name : list.equals("*") ? columnNames : NameLists.splitNames(list)) {
                 if (!columnNames.contains(name)) {
                     throw new NyalaException(
                             SqlState.INVALID_COLUMN_REFERENCE, "column \"" + name + "\" not referenced by COPY");

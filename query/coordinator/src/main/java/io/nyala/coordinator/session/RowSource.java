@@ -47,6 +47,9 @@ public final class RowSource implements AutoCloseable {
         int batchOffset;
         long position;
 
+        /** Whether a read has asked for a row after the last one. */
+        boolean isPastEnd;
+
         Reader(Result result) {
             this.result = result;
         }
@@ -62,6 +65,7 @@ public final class RowSource implements AutoCloseable {
                         batch = candidate.rowCount() == 0 ? null : candidate;
                         batchIndex += batch == null ? 1 : 0;
                     }
+                    isPastEnd |= batch == null && position < endPosition;
                     return batch != null;
                 }
 
@@ -134,6 +138,11 @@ public final class RowSource implements AutoCloseable {
     /** Returns the number of rows read or taken so far. */
     public long getPosition() {
         return getReader().position;
+    }
+
+    /** Whether the last read or skip has ended at a row, and not before the first or after the last one. */
+    public boolean isAtRow() {
+        return getPosition() > 0 && !getReader().isPastEnd;
     }
 
     /** Returns the next rows, up to maxRowCount of them, as they are iterated. */

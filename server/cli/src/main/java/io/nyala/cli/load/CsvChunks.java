@@ -126,9 +126,28 @@ final class CsvChunks {
         if (end == 0) {
             return null;
         }
-        Chunk chunk = new Chunk(text.substring(0, end), nextLineNumber);
+        Chunk chunk = new Chunk(shortenLineBreaks(text.substring(0, end)), nextLineNumber);
         nextLineNumber += countLines(chunk.text);
         return chunk;
+    }
+
+    /** Replaces each CR CR LF outside quotes by LF. The parser would take it for two line breaks. */
+    private String shortenLineBreaks(String text) {
+        if (!text.contains("\r\r\n")) {
+            return text;
+        }
+        StringBuilder result = new StringBuilder(text.length());
+        for (int start = 0; start < text.length(); ) {
+            int opening = findOpeningQuote(text, start);
+            int quotedStart = opening < 0 ? text.length() : opening;
+            int quotedEnd = opening < 0 ? -1 : findQuotedEnd(text, opening);
+            result.append(LINE_BREAK
+                    .matcher(text.substring(start, quotedStart))
+                    .replaceAll(lineBreak -> lineBreak.group().endsWith("\n") ? "\n" : lineBreak.group()));
+            start = quotedEnd < 0 ? text.length() : quotedEnd;
+            result.append(text, quotedStart, start);
+        }
+        return result.toString();
     }
 
     /** Among lines that end with LF, a lone CR outside quotes could end a record or be part of a value, and vice versa. */
@@ -163,7 +182,7 @@ final class CsvChunks {
             int opening = findOpeningQuote(text, start);
             for (int index = opening < 0 ? text.length() - 2 : opening; index >= start; index--) {
                 char character = text.charAt(index);
-                if (character == '\n' || (character == '\r' && text.charAt(index + 1) != '\n')) {
+                if (character == '\n' || (character == '\r' && "\r\n".indexOf(text.charAt(index + 1)) < 0)) {
                     boundary = index + 1;
                     break;
                 }

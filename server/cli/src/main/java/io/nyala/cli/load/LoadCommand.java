@@ -165,7 +165,12 @@ public final class LoadCommand implements Callable<Integer> {
                     TargetTable.describeColumns(connection, sqlName),
                     coverage,
                     allowsRounding);
-            long rowCount = sendFiles(connection, table, files, errorOutput);
+            long rowCount;
+            try {
+                rowCount = sendFiles(connection, table, files, errorOutput);
+            } catch (NyalaException e) {
+                throw upsert == null ? e : upsert.replaceStagingName(e);
+            }
             table.checkExcludedNames();
             for (SQLWarning notice = connection.getWarnings(); notice != null; notice = notice.getNextWarning()) {
                 warnings.printWarning(String.valueOf(notice.getMessage()));

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 
 /** nyala load --upsert: the files go to a temporary table, from which one INSERT ... ON CONFLICT takes them. */
 record StagedUpsert(String sqlName, List<String> keyNames) {
-    static final String STAGING_NAME = "pg_temp.nyala_load_staging";
+    private static final String STAGING_TABLE = "nyala_load_staging";
+    static final String STAGING_NAME = "pg_temp." + STAGING_TABLE;
 
     /** Creates the table STAGING_NAME. Throws if the table sqlName has no primary key. */
     static StagedUpsert prepareStaging(Statement statement, String sqlName) throws SQLException {
@@ -54,6 +55,15 @@ record StagedUpsert(String sqlName, List<String> keyNames) {
                         STAGING_NAME,
                         joinNames(keyNames.stream()),
                         assignments.isEmpty() ? "NOTHING" : "UPDATE SET " + assignments);
+    }
+
+    /** Returns error with the name of the table in place of that of the staging table. */
+    NyalaException replaceStagingName(NyalaException error) {
+        return new NyalaException(
+                        error.getSqlState(),
+                        String.valueOf(error.getMessage()).replace("\"" + STAGING_TABLE + "\"", sqlName),
+                        error)
+                .withHint(error.getHint());
     }
 
     static String joinNames(Stream<String> names) {

@@ -90,7 +90,7 @@ public final class SqlCommand implements Callable<Integer> {
     private static String decodeScript(byte[] bytes, String sourceName) {
         ByteBuffer input = ByteBuffer.wrap(bytes);
         try {
-            return UTF_8.newDecoder().decode(input).toString();
+            return UTF_8.newDecoder().decode(input).toString().replaceFirst("^\\uFEFF", "");
         } catch (CharacterCodingException e) {
             long lineNumber = 1
                     + IntStream.range(0, input.position())

@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,15 @@ class CopyTest extends ClientTestBase {
                 .hasMessageContaining("unquoted newline");
         copyIn("COPY t FROM STDIN (FORMAT csv)", "a\rb\r");
         assertThat(query("TABLE t ORDER BY 1")).containsExactly("a", "b");
+    }
+
+    @Test
+    void optionActsOnlyOnTheColumnWithAQuotedName() throws Exception {
+        execute("CREATE TABLE names (a text, b text, \"a,b\" text, \"*\" text)");
+        for (String name : List.of("*", "a,b")) {
+            copyIn("COPY names FROM STDIN (FORMAT csv, FORCE_NOT_NULL (\"" + name + "\"))", ",,,\n");
+        }
+        assertThat(query("TABLE names")).containsExactlyInAnyOrder("null|null|null|", "null|null||null");
     }
 
     @Test

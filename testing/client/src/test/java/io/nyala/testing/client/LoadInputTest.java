@@ -265,6 +265,24 @@ class LoadInputTest extends LoadTestBase {
     }
 
     @Test
+    void doubledCarriageReturnEndsOneLine() throws Exception {
+        int rowCount = 100_000;
+        assertLoadSucceeds(
+                writeText("a.csv", "note\r\r\n\"a\r\r\nb\"\r\r\n\r\r\n" + "xy\r\r\n".repeat(rowCount)),
+                "--create",
+                "--header");
+        assertThat(query("SELECT note, count(*) FROM t GROUP BY 1 ORDER BY 1"))
+                .containsExactly("a\r\r\nb|1", "xy|" + rowCount, "null|1");
+    }
+
+    @Test
+    void errorOfAnUpsertNamesTheTable() throws Exception {
+        execute("CREATE TABLE t (id int PRIMARY KEY, kg int NOT NULL)");
+        assertLoadFails(
+                writeText("a.csv", "id,kg\n1,\n"), "relation " + schemaName + ".t violates not-null", "--upsert");
+    }
+
+    @Test
     void refusesAStrayCarriageReturn() throws Exception {
         execute("CREATE TABLE t (note text)");
         assertLoadFails(

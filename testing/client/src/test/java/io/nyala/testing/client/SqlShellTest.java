@@ -91,6 +91,13 @@ class SqlShellTest extends ClientTestBase {
     }
 
     @Test
+    void skipsAByteOrderMark(@TempDir Path directory) throws Exception {
+        ProcessResult result = runProcess("< " + Files.writeString(directory.resolve("a.sql"), "\uFEFFSELECT 6 * 7;"));
+        assertThat(result.exitStatus()).as(result.output()).isZero();
+        assertThat(result.output()).contains("42");
+    }
+
+    @Test
     void refusesStandardInputThatIsNotUtf8(@TempDir Path directory) throws Exception {
         Path script = Files.writeString(
                 directory.resolve("a.sql"), "SELECT 1;\nSELECT 'Müller';", StandardCharsets.ISO_8859_1);

@@ -117,6 +117,8 @@ class StoredDefinitionTest extends ClientTestBase {
             CREATE TABLE n (x int); CREATE POLICY p ON n USING (x IN (1, 2.00000000000000000001)) | ALTER TABLE n ALTER x TYPE float8 | 0A000 | policy "p"
             CREATE TABLE n (x int); CREATE FUNCTION get_size() RETURNS bigint RETURN pg_relation_size('n'); DROP TABLE n; CREATE TABLE n (x int) | SELECT get_size() | 42P01 | literal 'n'
             CREATE TABLE n (x int); CREATE VIEW w AS SELECT pg_relation_size('n'); DROP TABLE n; CREATE TABLE n (x int) | TABLE w | 42P01 | literal 'n'
+            CREATE TABLE n (x int); CREATE VIEW w AS SELECT relname FROM pg_class WHERE oid = ANY ('{shipments,n}'::regclass[]); DROP TABLE n; CREATE TABLE n (x int) | TABLE w | 42P01 | literal '{shipments,n}'
+            CREATE SCHEMA %1$s_moved; CREATE VIEW w AS SELECT relname FROM pg_class WHERE relnamespace = '%1$s_moved'::regnamespace; DROP SCHEMA %1$s_moved; CREATE SCHEMA %1$s_moved | TABLE w | 3F000 | _moved' named has been dropped
             DROP VIEW v | ALTER TABLE shipments ALTER kg TYPE numeric(12,2) | 0A000 | policy "light"
             DROP VIEW v; CREATE POLICY p ON shipments USING (id / 2 <> 1) | ALTER TABLE shipments ALTER id TYPE numeric(12,2) | 0A000 | policy "p"
             DROP VIEW v; DROP MATERIALIZED VIEW m; CREATE POLICY p ON shipments USING ('1.25' IN (SELECT rate::text FROM %1$s_lib.members)) | ALTER TABLE %1$s_lib.members ALTER rate TYPE numeric(8,4) | 0A000 | policy "p"
@@ -190,6 +192,16 @@ class StoredDefinitionTest extends ClientTestBase {
             // A policy with a missing dependency fails its readers, which reveals no row either.
             assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("55000");
         }
+    }
+
+    @Test
+    void literalsOfExistingObjectsAndOfNumbersAreNotRefused() throws SQLException {
+        execute("CREATE TEMPORARY TABLE scratch (x int)", """
+                CREATE TEMPORARY VIEW w AS SELECT cardinality('{pg_class,m,v,scratch,NULL,999999}'::regclass[]) AS relations,
+                    cardinality('{pg_catalog,information_schema,system,public,%s,999999}'::regnamespace[]) AS schemas,
+                    '999999'::regnamespace::oid""".formatted(schemaName));
+
+        assertThat(query("TABLE w")).containsExactly("6|6|999999");
     }
 
     @Test

@@ -303,13 +303,23 @@ class TransactionTest extends ClientTestBase {
                 "DECLARE h CURSOR WITH HOLD FOR SELECT count(*) FROM t");
         query(other, "TRUNCATE t");
 
+        assertThat(runUpdate("MOVE 0 IN c")).isZero();
         assertThat(query("FETCH 2 FROM c")).containsExactly("1", "2");
         execute("MOVE 3 IN c");
+        assertThat(runUpdate("MOVE 0 IN c")).isOne();
         assertThat(query("FETCH ABSOLUTE 8 FROM c")).containsExactly("8");
         assertThat(query("FETCH ALL FROM c")).containsExactly("9", "10");
+        assertThat(runUpdate("MOVE 0 IN c")).isZero();
         execute("COMMIT");
         assertFails("FETCH c", "34000");
         assertThat(query("FETCH h")).containsExactly("10");
         assertFails("FETCH BACKWARD 1 FROM h", "55000");
+        assertThat(runUpdate("MOVE 0 IN h")).isOne();
+    }
+
+    private int runUpdate(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            return statement.executeUpdate(sql);
+        }
     }
 }

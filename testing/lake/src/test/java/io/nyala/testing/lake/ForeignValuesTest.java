@@ -61,6 +61,14 @@ class ForeignValuesTest extends LakeTestBase {
                 .containsExactly("0");
     }
 
+    @Test
+    void statisticsOfADurationDecideNoConditionOnANumber() throws Exception {
+        Files.copy(Path.of("../client/src/test/resources/pyarrow-durations.parquet"), directory.resolve("a.parquet"));
+        execute(formatCreate().replace(" STORED", " (ms bigint) STORED"));
+        assertFails("SELECT count(*) FROM e WHERE ms > 100000", "22000");
+        assertFails("SELECT max(ms) FROM e", "22000");
+    }
+
     @ParameterizedTest
     @CsvSource({"pyarrow-5-dictionary, status", "required-dictionary-field, customs.status"})
     void wrongNullCountOfArrowIsIgnored(String name, String column) throws Exception {

@@ -31,6 +31,10 @@ public record FetchCommand(Statement.Fetch fetch) implements Command {
         if (distance < 0 || (distance == 0 && !fetch.isMove() && rows.getPosition() > 0)) {
             throw new NyalaException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
         }
+        if (distance == 0 && fetch.isMove()) {
+            // As in PostgreSQL, the count is that of the rows which FETCH would return.
+            return CommandResult.ofTag(rows.isAtRow() ? "MOVE 1" : "MOVE 0");
+        }
         long rowCount = distance;
         if (fetch.direction() != Statement.FetchDirection.FORWARD && distance > 0) {
             rows.skipRows(distance - 1);
