@@ -7,12 +7,12 @@ import io.nyala.execution.write.WriteContext;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
-import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
+import io.nyala.storage.write.FileIdRange;
 import io.nyala.storage.write.SortingWriter;
 import io.nyala.vector.Batch;
 import java.time.ZoneOffset;
@@ -35,7 +35,7 @@ public record LocalWriteRunner(ExecutionEngine engine) implements SortingWriter 
                 Map.of(),
                 new LocalResultSink(results::add),
                 FragmentAssignment.AUTOMATIC_INSTANCE_COUNT,
-                new WriteContext(writeId, 0, FileIds.SEQUENCE_LIMIT));
+                new WriteContext(new FileIdRange(writeId)));
         EvaluationContext context = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
         Futures.awaitResult(
                 engine.startMaintenance(List.of(assignment), context).getCompletionFuture());

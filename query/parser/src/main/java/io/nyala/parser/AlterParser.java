@@ -62,6 +62,11 @@ final class AlterParser {
             AlterAction action = new AlterAction.SetRetention(tokens.readText(Kind.STRING));
             tokens.expectTokens(")");
             return action;
+        } else if (tokens.acceptSequence("set", "access", "method")) {
+            if (!tokens.readIdentifier().equals("parquet")) {
+                throw tokens.createUnsupportedError("an access method other than parquet");
+            }
+            return new AlterAction.KeepAccessMethod();
         }
         tokens.rejectFeature("this form of ALTER TABLE", "set", "reset", "attach", "detach", "enable", "disable");
         return switch (tokens.expectAny("add", "drop", "alter", "import")) {

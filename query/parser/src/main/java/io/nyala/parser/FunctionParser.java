@@ -78,12 +78,17 @@ final class FunctionParser {
 
     /** A call is replaced by the body, whose own volatility then counts. */
     private static void skipAttribute(TokenStream tokens) {
-        if (tokens.acceptSequence("language", "sql")
-                || tokens.acceptSequence("called", "on", "null", "input")
+        if (tokens.acceptToken("language")) {
+            String language =
+                    tokens.isAt(Token.Kind.STRING) ? tokens.readText(Token.Kind.STRING) : tokens.readIdentifier();
+            if (!language.equals("sql")) {
+                throw tokens.createUnsupportedError("a function in another language than sql");
+            }
+            return;
+        } else if (tokens.acceptSequence("called", "on", "null", "input")
                 || tokens.acceptSequence("security", "invoker")) {
             return;
         }
-        tokens.rejectFeature("a function in another language than sql", "language");
         tokens.rejectFeature(
                 "a function with SECURITY DEFINER, SET, LEAKPROOF or BEGIN ATOMIC",
                 "security",

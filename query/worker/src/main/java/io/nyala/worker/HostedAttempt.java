@@ -12,6 +12,7 @@ import io.nyala.execution.exchange.ExchangeSink;
 import io.nyala.execution.exchange.ExchangeSource;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.scan.ScanSplit;
+import io.nyala.execution.write.WriteContext;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.RemoteSource;
 import io.nyala.plan.PlanNode.TableScan;
@@ -129,8 +130,9 @@ final class HostedAttempt implements StreamListener {
                         SqlState.CONNECTION_FAILURE, "the start message arrived after its attempt had ended");
             }
             NodeAssignment assignment = assignmentSource.get();
+            WriteContext writeContext = assignment.createWriteContext();
             List<FragmentAssignment> fragments = assignment.fragments().stream()
-                    .map(work -> connectFragment(assignment, work, resultSink))
+                    .map(work -> connectFragment(assignment, work, writeContext, resultSink))
                     .toList();
             synchronized (this) {
                 isProfiled = assignment.isProfiled();
@@ -229,7 +231,10 @@ final class HostedAttempt implements StreamListener {
     }
 
     private FragmentAssignment connectFragment(
-            NodeAssignment assignment, FragmentWork work, @Nullable ExchangeSink resultSink) {
+            NodeAssignment assignment,
+            FragmentWork work,
+            @Nullable WriteContext writeContext,
+            @Nullable ExchangeSink resultSink) {
         Fragment fragment = work.fragment();
         Map<Integer, ExchangeSource> sources = new HashMap<>();
         Map<Integer, List<ScanSplit>> splits = new HashMap<>();
@@ -246,8 +251,7 @@ final class HostedAttempt implements StreamListener {
         ExchangeSink sink = fragment.output() == Fragment.Output.RESULT
                 ? Objects.requireNonNull(resultSink)
                 : openOutbox(assignment, work);
-        return new FragmentAssignment(
-                        fragment, splits, sources, sink, assignment.instancesPerNode(), assignment.getWriteContext())
+        return new FragmentAssignment(fragment, splits, sources, sink, assignment.instancesPerNode(), writeContext)
                 .withRowLimits(RowLimitCodec.readLimits(assignment.resources()));
     }
 

@@ -6,6 +6,7 @@ import io.nyala.execution.write.WriteContext;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.plan.Fragment;
+import io.nyala.storage.write.FileIdRange;
 import io.nyala.worker.exchange.Endpoint;
 import io.nyala.worker.exchange.FileTally;
 import io.nyala.worker.proto.BackupSpec;
@@ -45,12 +46,13 @@ public record NodeAssignment(
     /** @param receivers empty for the root fragment */
     public record FragmentWork(Fragment fragment, List<Endpoint> receivers, boolean isReplaceable) {}
 
-    /** Gives each node an equal share of the write's file ids. */
+    /** Gives each node an equal share of the write's file ids. All fragments of the node must use one result. */
     @Nullable
-    WriteContext getWriteContext() {
+    WriteContext createWriteContext() {
         int sequenceCount = FileIds.SEQUENCE_LIMIT / nodeCount;
         return writeId == 0
                 ? null
-                : new WriteContext(writeId, nodeIndex * sequenceCount, (nodeIndex + 1) * sequenceCount);
+                : new WriteContext(
+                        new FileIdRange(writeId, nodeIndex * sequenceCount, (nodeIndex + 1) * sequenceCount));
     }
 }

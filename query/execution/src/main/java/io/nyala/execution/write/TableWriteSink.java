@@ -11,7 +11,6 @@ import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.storage.FileWriteAccess;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.layout.WriteLayout;
-import io.nyala.storage.write.FileIdRange;
 import io.nyala.storage.write.TableWriter;
 import io.nyala.vector.Batch;
 import io.nyala.vector.Vector;
@@ -41,7 +40,7 @@ public final class TableWriteSink implements WriteSinkFactory {
         writer = new TableWriter(
                 store,
                 createLayout(write),
-                new FileIdRange(writeContext.writeId(), writeContext.firstSequence(), writeContext.endSequence()),
+                writeContext.fileIds(),
                 TableWrites.getSortKeys(write).isEmpty() ? null : new SortOrder(write.sortColumnIds()));
         inputIndexes = write.columns().stream()
                 .map(ScanColumn::column)

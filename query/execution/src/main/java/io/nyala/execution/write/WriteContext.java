@@ -1,7 +1,10 @@
 package io.nyala.execution.write;
 
+import io.nyala.storage.write.FileIdRange;
+
 /**
- * The file ids that one node may use in one attempt of a write: FileIds.createFileId(writeId, sequence) for each
- * sequence from firstSequence to endSequence - 1. No two nodes or attempts may have overlapping ranges.
+ * What all TableWrite nodes of one attempt share on one node. A plan can have several, such as one for each input of a union.
+ *
+ * @param fileIds must not overlap the range of another node or attempt
  */
-public record WriteContext(long writeId, int firstSequence, int endSequence) {}
+public record WriteContext(FileIdRange fileIds) {}

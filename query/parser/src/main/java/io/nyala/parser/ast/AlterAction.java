@@ -32,6 +32,9 @@ public sealed interface AlterAction {
 
     record SetSchema(String schemaName) implements AlterAction {}
 
+    /** SET ACCESS METHOD with the only method, which pg_dump 18 writes for an external table. */
+    record KeepAccessMethod() implements AlterAction {}
+
     record SetOwner(String roleName) implements AlterAction {}
 
     /** ENABLE or DISABLE ROW LEVEL SECURITY. */

@@ -64,6 +64,23 @@ class DefinitionTest extends ClientTestBase {
         assertThat(query("SELECT count(*) FROM t")).containsExactly("0");
     }
 
+    /** The join is estimated as large, so each input of the union gets a Write of its own. */
+    @Test
+    void severalWritesOfOneStatementUseDistinctFileIds() throws SQLException {
+        execute(
+                "CREATE TABLE source AS SELECT id, md5(id::text) AS code FROM generate_series(1, 3000) id",
+                "INSERT INTO source SELECT id, md5(id::text) FROM generate_series(3001, 6000) id",
+                "CREATE TABLE target (id bigint, code text)");
+        String rows = "SELECT a.id, b.code FROM source a JOIN source b ON a.id + b.id <= 3 UNION ALL SELECT 0, 'x'";
+        assertThat(query("EXPLAIN INSERT INTO target " + rows))
+                .filteredOn(line -> line.contains("Write ["))
+                .hasSizeGreaterThan(1);
+
+        execute("INSERT INTO target " + rows);
+
+        assertThat(query("TABLE target")).hasSize(4).containsExactlyInAnyOrderElementsOf(query(rows));
+    }
+
     @Test
     void overwriteReplacesOnlyWrittenPartitions() throws SQLException {
         execute(

@@ -94,6 +94,9 @@ class DumpTest extends LakeTestBase {
                                 "SELECT * FROM e ORDER BY k",
                                 "SELECT policyname, rowsecurity FROM pg_policies JOIN pg_tables USING (tablename) WHERE tablename = 'e'"))
                 .doesNotContain("first row");
+        // pg_dump 18 adds this statement.
+        execute("ALTER TABLE e SET ACCESS METHOD parquet; ALTER TABLE e SET ACCESS METHOD \"parquet\"");
+        assertFails("ALTER TABLE e SET ACCESS METHOD heap", "0A000");
     }
 
     /** Returns the dump. */
@@ -104,10 +107,18 @@ class DumpTest extends LakeTestBase {
         }
         String dump =
                 runClient("", "pg_dump", "--clean", "--if-exists", "--schema=" + schemaName, cluster.getSqlUrl(0));
+        String quotedDump = runClient(
+                "",
+                "pg_dump",
+                "--clean",
+                "--if-exists",
+                "--quote-all-identifiers",
+                "--schema=" + schemaName,
+                cluster.getSqlUrl(0));
         execute("DROP SCHEMA " + schemaName + " CASCADE");
         // The second restore drops the objects of the first.
         runPsql(dump);
-        runPsql(dump);
+        runPsql(quotedDump);
         for (String query : queries) {
             assertThat(queryRows(query)).as(query).isNotEmpty().isEqualTo(expectedRows.get(query));
         }

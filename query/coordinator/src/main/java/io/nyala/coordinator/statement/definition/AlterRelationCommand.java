@@ -79,6 +79,7 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
                         id,
                         catalog.getNewOwner(owner.roleName(), relation.getOwnerId(), relation.getSchemaId())
                                 .id()));
+            case AlterAction.KeepAccessMethod _ -> {}
             case AlterAction.EnableRowSecurity enable ->
                 setRowSecurity(
                         context,
