@@ -10,6 +10,6 @@
 
 **Rejected.** Resolving the name again would let a reader's search path capture it. Refusing the `DROP`, as PostgreSQL does, would stop jobs that 0.5 ran.
 
-**Limit.** Arrays of `regclass` and `regnamespace` literals are not checked.
+[answer-1100](answer-1100-dropped-object-in-array-literal.md) covers arrays and schemas.
 
 **Test.** `StoredDefinitionTest.changeThatWouldBreakADefinitionIsRefused`.

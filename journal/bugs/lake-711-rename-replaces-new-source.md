@@ -8,6 +8,8 @@
 
 **Fix.** That case uses Linux's `renameat2` with `RENAME_NOREPLACE`.
 
-**Limit.** The check and rename remain where neither a hard link nor that flag is available, as on some FUSE file systems. A copy with `O_EXCL` was rejected, since it changes the owner and can leave a partial file.
+Where that flag is missing too, as on some FUSE file systems, the source is copied to a file that is created exclusively, and deleted once the copy is durable.
 
-**Test.** `StagingDirectoryTest.neverReplacesATargetWhereHardLinksFail`.
+**Cost.** Such a copy belongs to the worker's user. A crash can leave it partial; the source then stays in `kept-WRITE`, and the worker logs an error.
+
+**Test.** `StagingDirectoryTest.neverReplacesATargetWhereHardLinksFail` and `neverReplacesAFileWhereLinksAndRenamesFail`. The second moves between two file systems, since no FUSE driver is at hand, and was not run without the fix.

@@ -6,7 +6,10 @@
 
 **Cause.** A scan converts Hive's `INT96` values by the current rules, but the import stored exact bounds under the rules of its day.
 
-**Fix.** Those bounds are inexact, and 26 hours wider on each side. The times themselves follow the new rules, as they do in Hive. Files that release 0.5 imported keep their bounds until they are rewritten.
+**Fix.** `ZonedBounds` reads the bounds of such a file as inexact, and 26 hours wider on each side. The times themselves follow the new rules, as they do in Hive. A first fix widened them at the import,
+which left out the files that release 0.5 had imported. An import now stores the same bounds as that release.
+
+**Limit.** An index or a rollup on such a column keeps the times of the rules under which it was built.
 
 **Test.** `ForeignTreeTest.boundsOfHiveTimestampsAllowForOtherZoneRules`. It checks the bounds, and does not change the rules.
 
