@@ -441,6 +441,13 @@
         </plugins>
       </build>
     </profile>
+    <!-- Runs only the tests of testing/fault, whose profile of the same name turns them on again. -->
+    <profile>
+      <id>fault</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
     <!-- Error Prone on all code and NullAway on the source, with warnings as errors. bin/test enables it. -->
     <profile>
       <id>lint</id>

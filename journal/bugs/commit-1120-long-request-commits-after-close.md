@@ -1,6 +1,6 @@
 # commit-1120: a long request committed after its client's close
 
-**Found by** a model tester of the core under faults. It is the rest of [commit-701](commit-701-write-commits-after-terminate.md).
+**Found by** a model tester of the core under faults. It is the rest of [commit-701](commit-701-commit-after-terminate.md).
 
 **Symptom.** A worker paused for 0.8 s. A client sent a `CREATE OR REPLACE VIEW` of 20 kB and closed, and its later one through another worker was acknowledged. The abandoned one then replaced it, in 11 of 11 trials.
 A pipeline with a parameter of 140 kB behind a lock did the same without a limit on the delay, and its `DELETE` erased an acknowledged row.

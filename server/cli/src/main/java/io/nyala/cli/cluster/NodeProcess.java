@@ -25,6 +25,10 @@ public final class NodeProcess {
     private static final String OPTIONS_FILE_PROPERTY = "nyala.jvmOptionsFile";
 
     private static final String AOT_CACHE_PROPERTY = "nyala.aotCache";
+
+    /** Replaces the launcher's own class path. A test needs it, since an AOT cache is valid only for the shipped jars. */
+    private static final String CLASS_PATH_PROPERTY = "nyala.nodeClassPath";
+
     private static final String OPTIONS_VARIABLE = "NYALA_JAVA_OPTS";
     private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC\\b");
     private static final int REPORTED_LOG_LINES = 15;
@@ -132,7 +136,8 @@ public final class NodeProcess {
 
     /** A node runs in the cluster's directory, where relative entries would not resolve. */
     private static String getAbsoluteClassPath() {
-        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        String classPath = System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path"));
+        return Arrays.stream(classPath.split(File.pathSeparator, -1))
                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                 .collect(Collectors.joining(File.pathSeparator));
     }
