@@ -52,6 +52,10 @@ public final class ExternalFiles implements ExternalFileAccess {
     private final DiskSet disks;
     private final long cacheBytes;
     private final Map<FooterKey, CompletableFuture<CachedFooter>> pendingLoads = new ConcurrentHashMap<>();
+    /** The footers that scans still refer to. The cache may have evicted them, and each piece of a scan would load a copy. */
+    private final Cache<FooterKey, ParquetFooter> openFooters =
+            Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
+
     private volatile @Nullable Caches caches;
 
     public ExternalFiles(ObjectStores stores, DiskSet disks, long cacheBytes) {
@@ -117,11 +121,16 @@ public final class ExternalFiles implements ExternalFileAccess {
                 _ -> CompletableFuture.supplyAsync(
                         () -> {
                             ObjectInfo object = describeObject(key.source, key.sizeBytes);
+                            ParquetFooter openFooter = openFooters.getIfPresent(key);
+                            if (openFooter != null) {
+                                return new CachedFooter(object, computeObjectId(object), openFooter, 0);
+                            }
                             BlockingInput input = createInput(object, account);
                             try (OpenFile file = readFooter(object, input)) {
                                 CachedFooter footer = new CachedFooter(
                                         object, computeObjectId(object), file.footer(), input.getMinPosition());
                                 getCaches().footers.put(key, footer);
+                                openFooters.put(key, file.footer());
                                 return footer;
                             }
                         },

@@ -1,6 +1,7 @@
 package io.nyala.execution.scan;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.HeapBudget;
 import io.nyala.execution.pipeline.OperatorContext;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.Source;
@@ -8,10 +9,12 @@ import io.nyala.execution.pipeline.SourceFactory;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ParquetInput;
+import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.SystemColumns;
 import io.nyala.storage.FileReadAccess;
+import io.nyala.storage.local.OpenFile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +53,8 @@ final class ScanQueue implements SourceFactory {
     /** A cold scan alternates among up to this many files, since each may be on another disk. */
     private static final int MAX_INTERLEAVED_COUNT = 32;
 
+    private static final long MAX_FOOTER_BYTES = HeapBudget.SCAN_FOOTERS.getLimitBytes();
+
     private record ReadStart(ParquetInput input, List<ByteRange> ranges, CompletableFuture<Void> completion) {}
 
     private final FileReadAccess store;
@@ -84,6 +89,19 @@ final class ScanQueue implements SourceFactory {
 
     @GuardedBy("this")
     private long finishedPieceCount;
+
+    @GuardedBy("this")
+    private int pendingOpenCount;
+
+    @GuardedBy("this")
+    private boolean hasWaitedForOpen;
+
+    @GuardedBy("this")
+    private long largestFooterBytes;
+
+    /** The sum of footerBytes over the unfinished splits. */
+    @GuardedBy("this")
+    private long footerBytes;
 
     /** Changed only within the monitor. */
     private final AtomicInteger deferredPieceCount = new AtomicInteger();
@@ -206,6 +224,29 @@ final class ScanQueue implements SourceFactory {
         future.whenComplete((_, _) -> wakeReader());
     }
 
+    /** Parks piece until file, which is its own, has been opened or has failed. */
+    synchronized void parkForOpen(ScanPiece piece, CompletableFuture<OpenFile> file) {
+        pendingOpenCount++;
+        hasWaitedForOpen = true;
+        parkUntil(
+                piece,
+                file.whenComplete((opened, _) -> recordOpen(piece, opened)).handle((_, _) -> true));
+    }
+
+    /** Counts the footer of cursor's file until its last piece has finished. Repeated calls have no effect. */
+    synchronized void recordFooter(SplitCursor cursor, ParquetFooter footer) {
+        if (cursor.footerBytes == 0) {
+            cursor.footerBytes = footer.getRetainedBytes();
+            footerBytes += cursor.footerBytes;
+            largestFooterBytes = Math.max(largestFooterBytes, cursor.footerBytes);
+        }
+    }
+
+    /** Returns one reader's part of the counted footers, or 0 while all of them have come from a cache. */
+    synchronized long getFooterBytesPerReader() {
+        return hasWaitedForOpen ? footerBytes / Math.max(1, readerCount) : 0;
+    }
+
     /** Parks piece until ranges of its file, of which there is at least one, have been read. */
     void parkForReads(ScanPiece piece, List<ByteRange> ranges) {
         synchronized (this) {
@@ -235,7 +276,36 @@ final class ScanQueue implements SourceFactory {
         if (piece != null) {
             piece.cursor.unfinishedPieceCount--;
             finishedPieceCount++;
+            if (piece.cursor.unfinishedPieceCount == 0 && !cursors.contains(piece.cursor)) {
+                footerBytes -= piece.cursor.footerBytes;
+            }
         }
+    }
+
+    /**
+     * The first files are opened before the size of any footer is known. One whose footer does not fit is closed, unless a
+     * reader needs it next, and is opened again after the earlier pieces.
+     *
+     * @param file null after a failure
+     */
+    private synchronized void recordOpen(ScanPiece piece, @Nullable OpenFile file) {
+        pendingOpenCount--;
+        if (file == null || piece.cursor.footerBytes > 0) {
+            return;
+        }
+        if (footerBytes + file.footer().getRetainedBytes() > MAX_FOOTER_BYTES
+                && parkedPieces.headSet(piece).size() >= Math.max(1, readerCount)) {
+            largestFooterBytes = Math.max(largestFooterBytes, file.footer().getRetainedBytes());
+            piece.closeFile();
+            piece.awaitsEarlierPieces = true;
+        } else {
+            recordFooter(piece.cursor, file.footer());
+        }
+    }
+
+    @GuardedBy("this")
+    private boolean canOpenAhead() {
+        return footerBytes + (pendingOpenCount + 1) * largestFooterBytes <= MAX_FOOTER_BYTES;
     }
 
     /** Runs outside the monitor, since a woken disk thread often preempts this one. */
@@ -304,6 +374,7 @@ final class ScanQueue implements SourceFactory {
                         || createdPieceCount - finishedPieceCount < readerCount
                         || (next.remoteWorkerNames().isEmpty()
                                 && deferredPieceCount.get() == 0
+                                && (!cursors.isEmpty() || canOpenAhead())
                                 && parkedPieces.size()
                                         < Math.min(MAX_PARKED_COUNT, INITIAL_PARKED_COUNT + 2 * finishedPieceCount)));
     }
@@ -333,6 +404,7 @@ final class ScanQueue implements SourceFactory {
                 && (cursors.isEmpty()
                         || (interleaves
                                 && cursors.size() < MAX_INTERLEAVED_COUNT
+                                && canOpenAhead()
                                 && next.remoteWorkerNames().isEmpty()))) {
             splitIndex++;
             cursors.add(new SplitCursor(next, next.readDeletedRows(store)));

@@ -36,7 +36,7 @@ final class ScanSource implements Source {
     private final ScanProgram program;
     private final OperatorContext context;
     private final ArrayPool pool = new ArrayPool();
-    private final InFlightMemory decodedPages;
+    private final InFlightMemory inFlightMemory;
     private @Nullable RowGroupScanner scanner;
     private @Nullable MemoryReservation reservation;
     private @Nullable ScanPiece piece;
@@ -52,6 +52,10 @@ final class ScanSource implements Source {
 
     private long grantedBytes = MIN_GRANTED_BYTES;
     private long allowanceBytes;
+
+    /** This instance's part of the scan's loaded footers, when it last opened a piece. */
+    private long footerBytes;
+
     private long diskWaitCount;
     private boolean wasDeferred;
 
@@ -65,7 +69,7 @@ final class ScanSource implements Source {
         this.store = store;
         this.program = program;
         this.context = context;
-        this.decodedPages = context.createInFlightMemory();
+        this.inFlightMemory = context.createInFlightMemory();
     }
 
     @Override
@@ -126,7 +130,7 @@ final class ScanSource implements Source {
             reservation.close();
         }
         setAllowanceBytes(0);
-        decodedPages.close();
+        inFlightMemory.close();
         if (scanner != null) {
             scanner.reportCounters(context);
         }
@@ -169,10 +173,12 @@ final class ScanSource implements Source {
         CompletableFuture<OpenFile> pendingFile = current.file;
         if (!pendingFile.isDone()) {
             detachPiece(current, true);
-            queue.parkUntil(current, pendingFile);
+            queue.parkForOpen(current, pendingFile);
             return null;
         }
         file = Futures.awaitResult(pendingFile);
+        queue.recordFooter(current.cursor, file.footer());
+        footerBytes = queue.getFooterBytesPerReader();
         getScanner().openFile(current.cursor, file);
         if (current.parts == null) {
             // The workers that share a file must divide its row groups alike, so all choose the smallest parts.
@@ -252,7 +258,7 @@ final class ScanSource implements Source {
         if (reservation == null) {
             return;
         }
-        decodedPages.recordBytes(getScanner().getDecodedBytes());
+        inFlightMemory.recordBytes(getScanner().getDecodedBytes() + footerBytes);
         long pageBytes = getScanner().getRetainedBytes();
         if (pageBytes > grantedBytes) {
             grantedBytes = Math.max(MIN_GRANTED_BYTES, reservation.reserveUpTo(pageBytes));

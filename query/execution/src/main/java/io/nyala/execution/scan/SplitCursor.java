@@ -20,6 +20,9 @@ final class SplitCursor {
 
     int unfinishedPieceCount;
 
+    /** The size of the file's footer, or 0 until the scan keeps it. */
+    long footerBytes;
+
     /** For a file without a deletion vector. */
     SplitCursor(ScanSplit split) {
         this(split, null);

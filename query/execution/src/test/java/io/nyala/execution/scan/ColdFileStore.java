@@ -10,15 +10,19 @@ import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
+import io.nyala.parquet.footer.RowGroup;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.storage.read.ReadAccount;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
@@ -26,6 +30,10 @@ import java.util.function.LongFunction;
 /** A FileStore whose files all have one content, and whose opens and reads complete in random order. */
 final class ColdFileStore {
     final AtomicLong openFileCount = new AtomicLong();
+
+    /** The file id of each open input. */
+    final Queue<Long> openFileIds = new ConcurrentLinkedQueue<>();
+
     final AtomicLong loadedByteCount = new AtomicLong();
     /** The bytes that any read has requested, in any file. */
     final BitSet requestedBytes = new BitSet();
@@ -41,7 +49,7 @@ final class ColdFileStore {
     LongFunction<CompletableFuture<?>> readStarter = _ -> createDelay();
 
     private final byte[] content;
-    private final ParquetFooter footer;
+    private ParquetFooter footer;
     private final Random random = new Random(1);
 
     private record Read(ByteRange range, CompletableFuture<?> future, boolean isCharged) {}
@@ -49,6 +57,14 @@ final class ColdFileStore {
     ColdFileStore(byte[] content) {
         this.content = content;
         footer = FooterParser.readFooter(new MemoryInput(content));
+    }
+
+    /** Adds row groups without rows, until the footer counts as minBytes. */
+    void padFooter(long minBytes) {
+        List<RowGroup> rowGroups = new ArrayList<>(footer.rowGroups());
+        long rowGroupBytes = footer.getRetainedBytes() / (rowGroups.size() + 1);
+        rowGroups.addAll(Collections.nCopies((int) (minBytes / rowGroupBytes), new RowGroup(0, List.of(), true)));
+        footer = new ParquetFooter(footer.schema(), rowGroups, true, footer.origin());
     }
 
     DataFile createFile(long fileId) {
@@ -77,6 +93,7 @@ final class ColdFileStore {
             this.fileId = fileId;
             this.account = account;
             openFileCount.incrementAndGet();
+            openFileIds.add(fileId);
         }
 
         @Override
@@ -127,6 +144,7 @@ final class ColdFileStore {
         @Override
         public void close() {
             retainRanges(List.of());
+            openFileIds.remove(fileId);
             openFileCount.decrementAndGet();
         }
     }

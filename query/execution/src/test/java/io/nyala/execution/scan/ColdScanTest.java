@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.Futures;
+import io.nyala.common.HeapBudget;
 import io.nyala.execution.CollectingSink;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
@@ -31,8 +32,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -42,6 +46,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs scans in the engine over a ColdFileStore. */
 @Timeout(300)
@@ -68,6 +73,7 @@ class ColdScanTest {
     private ColdFileStore store = new ColdFileStore(CONTENTS.get(Layout.SMALL_ROW_GROUPS));
     private int columnCount = COLUMNS.size();
     private int fileCount = 1;
+    private volatile boolean hasTooManyOpenFiles;
     private int instanceCount = 1;
     private long memoryBytes = 1 << 30;
 
@@ -175,6 +181,35 @@ class ColdScanTest {
                 .isEqualTo(createRows(id -> id < 10).subList(0, 10));
         assertThatThrownBy(() -> runPlan(createScan(createComparison(ID, ComparisonOperator.LESS, 10))))
                 .hasMessageContaining("file 1 is damaged");
+    }
+
+    /** The first file's reads are slow, so the scan opens as many further files as it may. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsFewFilesWithLargeFootersOpen(int readerCount) {
+        instanceCount = readerCount;
+        fileCount = 16;
+        store.padFooter(HeapBudget.SCAN_FOOTERS.getLimitBytes());
+        int maxOpenCount = 3 * readerCount + 1;
+        Executor delayedExecutor =
+                CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+        store.readStarter = fileId -> fileId > 0
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.runAsync(() -> awaitOpenFileCount(maxOpenCount), delayedExecutor);
+
+        List<List<Object>> rows = runPlan(createScan(createComparison(ID, ComparisonOperator.LESS, 3)));
+
+        assertThat(readerCount == 1 ? rows : sortRows(rows)).isEqualTo(createRows(id -> id < 3));
+        assertThat(hasTooManyOpenFiles).isFalse();
+    }
+
+    /** A file is open for a moment before the scan learns that its footer does not fit. */
+    private void awaitOpenFileCount(int maxCount) {
+        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+        while (!hasTooManyOpenFiles && Set.copyOf(store.openFileIds).size() > maxCount) {
+            hasTooManyOpenFiles = System.nanoTime() - deadlineNanos > 0;
+            LockSupport.parkNanos(1_000_000);
+        }
     }
 
     private PlanNode createScan(Expression... conjuncts) {
