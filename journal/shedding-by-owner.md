@@ -43,4 +43,4 @@ Its p99 was 3.4 s against 0.86 s alone, which misses the goal. Each second the g
 
 The target load grows with the rate of starts, which the greedy role's cheap reads raise. A lower, fixed target should help the light role, but would keep throttling a role at a rate that the cluster sustains. Not tried.
 
-**Left.** After an overload, a role near the peak rate can stay throttled while another is active. A flood of writes, or of reads with `max_query_attempts = 1` that need permits, is not throttled. Maintenance runs as the administrator, and so counts as a lighter role.
+**Left.** A role near the peak rate stayed throttled while another was active, until a [periodic probe](bugs/runtime-703-permits-and-throttling.md) was added. A flood of writes, or of reads with `max_query_attempts = 1` that need permits, is not throttled. Maintenance runs as the administrator, and so counts as a lighter role.

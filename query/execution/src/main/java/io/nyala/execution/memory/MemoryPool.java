@@ -108,6 +108,14 @@ public final class MemoryPool {
         return account.getPinnedBytes();
     }
 
+    /** Returns the pinned bytes, and the pages and batches that queries hold outside the pool. */
+    public synchronized long getUnspillableBytes() {
+        return account.getPinnedBytes()
+                + queries.stream()
+                        .mapToLong(query -> query.uncoveredPageBytes + query.inFlightBytes)
+                        .sum();
+    }
+
     /** Whether so much is pinned that working sets get only their minimum, and buffers should shrink. */
     public boolean isUnderPressure() {
         return isUnderPressure;
@@ -141,7 +149,10 @@ public final class MemoryPool {
     }
 
     void addInFlightBytes(QueryMemory query, long deltaBytes) {
-        changeAccounts(query, _ -> query.inFlightBytes += deltaBytes);
+        changeAccounts(query, _ -> {
+            queries.add(query);
+            query.inFlightBytes += deltaBytes;
+        });
     }
 
     void markGrown(QueryMemory query) {

@@ -39,6 +39,15 @@ final class OwnerThrottle {
     /** The least factor for a starved owner, so that it regains a share of a cluster that the others keep busy. */
     private static final double STARVED_LEVEL_FACTOR = 1.03;
 
+    /** The target load is below what a cluster sustains. So after this many views, a probe tries to admit all reads. */
+    static final int PROBE_INTERVAL_VIEW_COUNT = 120;
+
+    /** The factor for the level in each view of a probe. It bounds the excess that arrives before the loads show it. */
+    private static final double PROBE_LEVEL_FACTOR = 1.05;
+
+    /** A probe also fails at this load ratio, since isOverloaded is false while workers leave or return. */
+    private static final double MAX_PROBE_LOAD_RATIO = 10;
+
     private static final class OwnerState {
         int weight = 1;
         int idleViewCount;
@@ -55,8 +64,28 @@ final class OwnerThrottle {
         /** The probability that a read of the reference cost is admitted at the target load. */
         double level = MAX_LEVEL;
 
+        /** The views since throttling began or the cluster was last overloaded. All coordinators count alike. */
+        int calmViewCount;
+
+        /** The level to which a failed probe returns. */
+        double levelBeforeProbe;
+
         boolean isThrottled() {
             return level < MAX_LEVEL;
+        }
+
+        boolean isProbing() {
+            return calmViewCount > PROBE_INTERVAL_VIEW_COUNT;
+        }
+
+        /** Multiplies the level by factor, unless a probe is due, or fails because isOverloaded. */
+        void updateLevel(double factor, boolean isOverloaded) {
+            if (!isProbing()) {
+                levelBeforeProbe = level;
+            }
+            calmViewCount = isOverloaded ? 0 : calmViewCount + 1;
+            double newLevel = isProbing() ? Math.max(factor, PROBE_LEVEL_FACTOR) * level : factor * levelBeforeProbe;
+            level = Math.clamp(newLevel, MIN_LEVEL, MAX_LEVEL);
         }
 
         double getWeightedLoad() {
@@ -107,14 +136,14 @@ final class OwnerThrottle {
             if (state.isThrottled()) {
                 boolean isStarved = STARVED_DEMAND_RATIO * state.getWeightedLoad() < maxWeightedLoad;
                 double factor = isStarved ? Math.max(STARVED_LEVEL_FACTOR, levelFactor) : levelFactor;
-                state.level = statesByGroupId.size() == 1
-                        ? MAX_LEVEL
-                        : Math.clamp(factor * state.level, MIN_LEVEL, MAX_LEVEL);
+                state.updateLevel(factor, isOverloaded || loadRatio >= MAX_PROBE_LOAD_RATIO);
+                state.level = statesByGroupId.size() == 1 ? MAX_LEVEL : state.level;
             } else if (isOverloaded
                     && hasLightOwner
                     && state.load >= LoadLevels.CONGESTED
                     && state.getWeightedLoad() >= dominantLoad) {
                 state.level = INITIAL_LEVEL;
+                state.calmViewCount = 0;
             }
             state.peakWeightedLoad = state.isThrottled() ? state.getOfferedLoad() : 0;
             hasThrottledOwner |= state.isThrottled();
@@ -147,6 +176,8 @@ final class OwnerThrottle {
         OwnerState state = statesByGroupId.get(owner.groupId());
         return state == null || !state.isThrottled()
                 ? 1
-                : state.level / Math.max(1, loadRatio) / Math.min(costRatio, Math.sqrt(costRatio));
+                : state.level
+                        / (state.isProbing() ? 1 : Math.max(1, loadRatio))
+                        / Math.min(costRatio, Math.sqrt(costRatio));
     }
 }

@@ -1,6 +1,7 @@
 package io.nyala.runtime.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.MonotonicClock;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import io.nyala.worker.proto.ResourceRequest;
@@ -12,8 +13,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +34,12 @@ final class PermitQueue {
     private static final int MIN_PARALLEL_COUNT = 4;
     private static final long STATE_BYTES_PER_PARALLEL_QUERY = 48 << 20;
 
+    /** After a query has run this long, its measured memory says more than its estimate. */
+    static final long MEASURED_AGE_NANOS = 5_000_000_000L;
+
+    /** Besides its measured memory, such a query counts with this part of bufferBytes. */
+    private static final int UNMEASURED_BUFFER_DIVISOR = 4;
+
     private record Share(ShareOwner owner, int sizeClass) {}
 
     private record Usage(int permitCount, long stateBytes) {
@@ -44,6 +53,9 @@ final class PermitQueue {
         final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         int holderCount;
 
+        /** When the query's fragments started on this worker. */
+        OptionalLong startNanos = OptionalLong.empty();
+
         Permit(Share share, long byteCount, long stateBytes) {
             this.share = share;
             this.byteCount = byteCount;
@@ -52,6 +64,8 @@ final class PermitQueue {
     }
 
     private final long capacityBytes;
+    private final MonotonicClock clock;
+    private final LongSupplier measuredBytes;
 
     /** What a query holds besides its state: pre-aggregation tables, exchange buffers and batches in flight. */
     private final long bufferBytes;
@@ -73,7 +87,10 @@ final class PermitQueue {
     @GuardedBy("this")
     private long grantedBytes;
 
-    PermitQueue(long capacityBytes, int threadCount) {
+    /** @param measuredBytes returns the memory on this worker that cannot be spilled */
+    PermitQueue(long capacityBytes, int threadCount, MonotonicClock clock, LongSupplier measuredBytes) {
+        this.clock = clock;
+        this.measuredBytes = measuredBytes;
         this.capacityBytes = capacityBytes;
         parallelCount = Math.max(MIN_PARALLEL_COUNT, threadCount);
         bufferBytes =
@@ -120,6 +137,20 @@ final class PermitQueue {
         granted.forEach(next -> next.grantFuture.complete(null));
     }
 
+    /** Declares that the query of a granted permit runs on this worker from now on. */
+    synchronized void recordStart(long permitId) {
+        Objects.requireNonNull(permitsById.get(permitId)).startNanos = OptionalLong.of(clock.getNanos());
+    }
+
+    /** Grants the permits that the age and the measured memory of running queries now allow. Call it while one waits. */
+    void grantDuePermits() {
+        List<Permit> granted = new ArrayList<>();
+        synchronized (this) {
+            grantWaiters(granted);
+        }
+        granted.forEach(next -> next.grantFuture.complete(null));
+    }
+
     synchronized int getGrantedCount() {
         return permitsById.size() - waiters.size();
     }
@@ -142,14 +173,34 @@ final class PermitQueue {
     @GuardedBy("this")
     private void grantWaiters(List<Permit> granted) {
         for (Permit next = findNextWaiter(); next != null; next = findNextWaiter()) {
-            long limitBytes = usagesByShare.containsKey(next.share)
-                    ? capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR
-                    : capacityBytes;
-            if (grantedBytes + next.byteCount > limitBytes) {
+            long limitBytes = capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR;
+            boolean isGrantable = usagesByShare.containsKey(next.share)
+                    ? grantedBytes + next.byteCount <= limitBytes
+                    : grantedBytes + next.byteCount <= capacityBytes
+                            || estimateUsedBytes() + next.byteCount <= limitBytes;
+            if (!isGrantable) {
                 return;
             }
             grantPermit(next, granted);
         }
+    }
+
+    /**
+     * Like grantedBytes, but long queries count with their measured memory. Permits are never taken back, so estimates
+     * alone would keep a share without a permit waiting beside unused memory.
+     */
+    @GuardedBy("this")
+    private long estimateUsedBytes() {
+        long byteCount = measuredBytes.getAsLong();
+        long nowNanos = clock.getNanos();
+        for (Permit permit : permitsById.values()) {
+            boolean isMeasured = permit.byteCount < capacityBytes
+                    && nowNanos - permit.startNanos.orElse(nowNanos) >= MEASURED_AGE_NANOS;
+            if (!waiters.contains(permit)) {
+                byteCount += isMeasured ? bufferBytes / UNMEASURED_BUFFER_DIVISOR : permit.byteCount;
+            }
+        }
+        return byteCount;
     }
 
     @GuardedBy("this")

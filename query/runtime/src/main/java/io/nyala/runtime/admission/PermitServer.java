@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Grants this worker's permits: to attempts as they start, and to coordinators that wait for one. Thread-safe. */
@@ -38,10 +39,10 @@ public final class PermitServer {
     /** By permit id. Confined to the control loop. */
     private final Map<Long, Hold> holds = new HashMap<>();
 
-    /** Registers its message handlers with transport. */
-    public PermitServer(RpcTransport transport, long capacityBytes, int threadCount) {
+    /** Registers its message handlers with transport. measuredBytes returns the worker's memory that cannot be spilled. */
+    public PermitServer(RpcTransport transport, long capacityBytes, int threadCount, LongSupplier measuredBytes) {
         this.transport = transport;
-        queue = new PermitQueue(capacityBytes, threadCount);
+        queue = new PermitQueue(capacityBytes, threadCount, transport.getControlLoop()::getNanos, measuredBytes);
         transport.registerHandler(ACQUIRE, this::receiveAcquire);
         transport.registerHandler(
                 RELEASE,
@@ -121,9 +122,13 @@ public final class PermitServer {
 
     /** The caller releases the permit whether or not it is granted. */
     private boolean acquireWithoutWaiting(ResourceRequest resources, long stateBytes) {
-        return queue.acquirePermit(
+        boolean isGranted = queue.acquirePermit(
                         resources, stateBytes, isReserved(resources.getAdmission()) || !resources.getIsRestartable())
                 .isDone();
+        if (isGranted) {
+            queue.recordStart(resources.getPermitId());
+        }
+        return isGranted;
     }
 
     private static MemoryContentionException createRefusal(long inFlightBytes) {
@@ -141,6 +146,8 @@ public final class PermitServer {
             holds.put(permitId, hold);
             hold.registrations().add(message.getConnection().watch());
             hold.registrations().add(message.getConnection().addCloseListener(_ -> releaseHold(permitId)));
+        } else {
+            queue.grantDuePermits();
         }
         CompletableFuture<Boolean> answer = hold.grantFuture().thenApply(_ -> true);
         if (!answer.isDone() && request.getMayWait()) {

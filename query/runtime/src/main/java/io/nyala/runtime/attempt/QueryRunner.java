@@ -86,7 +86,11 @@ public final class QueryRunner {
         this.membership = membership;
         this.metadata = metadata;
         this.loadMeter = new LoadMeter(MonotonicClock.SYSTEM, processorCount);
-        this.permits = new PermitServer(transport, engine.getMemoryLimitBytes(), engine.getThreadCount());
+        this.permits = new PermitServer(
+                transport,
+                engine.getMemoryLimitBytes(),
+                engine.getThreadCount(),
+                engine.getMemoryPool()::getUnspillableBytes);
         this.cache = new QueryCache(engine.getMemoryPool());
         this.host = new FragmentHost(new HostServices(
                 transport,

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.common.share.ShareOwner;
 import io.nyala.health.MembershipView;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +130,36 @@ class OwnerThrottleTest {
             }
         }
         assertThat(greedyUtilizationSum / 60).isBetween(0.2, 0.6);
+    }
+
+    /** The feedback's target is a load of 300, and throttling begins at 1,500. */
+    @Test
+    void throttlingEndsAtARateThatTheClusterSustains() {
+        recordViews(1, 5000, 2, 48);
+        recordViews(2 * OwnerThrottle.PROBE_INTERVAL_VIEW_COUNT, admittedShare -> (int) (900 * admittedShare));
+
+        assertThat(monitor.isThrottled(GREEDY)).isFalse();
+    }
+
+    @Test
+    void aProbeThatOverloadsTheClusterEndsAtOnce() {
+        recordViews(1, 5000, 2, 48);
+        List<Double> admittedShares = new ArrayList<>();
+        recordViews(OwnerThrottle.PROBE_INTERVAL_VIEW_COUNT + 60, admittedShare -> {
+            admittedShares.add(admittedShare);
+            return admittedShare > 0.6 ? 5000 : (int) (1000 * admittedShare);
+        });
+
+        assertThat(admittedShares).filteredOn(share -> share > 0.6).hasSize(1);
+        assertThat(admittedShares.getLast()).isBetween(0.2, 0.4);
+    }
+
+    /** @param loadModel returns the workers' load for the share of GREEDY's reads that is admitted */
+    private void recordViews(int viewCount, DoubleToIntFunction loadModel) {
+        for (int viewIndex = 0; viewIndex < viewCount; viewIndex++) {
+            int load = loadModel.applyAsInt((double) countAdmittedReads(GREEDY, DASHBOARD_NANOS) / READ_COUNT);
+            recordViews(1, load, 0.1, load / 100.0);
+        }
     }
 
     /** The last two parameters are the mean numbers of runnable queries on this worker. */

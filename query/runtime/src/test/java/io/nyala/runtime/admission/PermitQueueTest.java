@@ -7,6 +7,7 @@ import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PermitQueueTest {
     private static final long CAPACITY_BYTES = 1200 << 20;
 
-    private PermitQueue queue = new PermitQueue(CAPACITY_BYTES, 21);
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final AtomicLong measuredBytes = new AtomicLong();
+    private PermitQueue queue = new PermitQueue(CAPACITY_BYTES, 21, nowNanos::get, measuredBytes::get);
     /** The index of each future is its permit id. */
     private final List<CompletableFuture<Void>> grants = new ArrayList<>();
 
@@ -41,7 +44,7 @@ class PermitQueueTest {
 
     @Test
     void aLargePoolRunsFewQueriesOfOneShareAndLetsOtherSharesOvertake() {
-        queue = new PermitQueue(15L << 30, 4);
+        queue = new PermitQueue(15L << 30, 4, nowNanos::get, measuredBytes::get);
         IntStream.range(0, 64).forEach(_ -> acquirePermit(1, 8, 32 << 20, Admission.RESERVED));
         assertThat(queue.getGrantedCount()).isEqualTo(6);
 
@@ -86,6 +89,42 @@ class PermitQueueTest {
         assertThat(queue.getGrantedCount()).isEqualTo(2);
         queue.releasePermit(1);
         assertThat(queue.getGrantedCount()).isEqualTo(1);
+    }
+
+    @Test
+    void aFurtherRoleStartsBesideLongQueriesWhileTheirMeasuredMemoryLeavesRoom() {
+        IntStream.range(0, 6).forEach(roleId -> acquirePermit(roleId, 8, Long.MAX_VALUE, Admission.RESERVED));
+        CompletableFuture<Void> secondQuery = acquirePermit(0, 8, 0, Admission.RESERVED);
+        passMeasuredAge();
+        assertThat(queue.getGrantedCount()).as("before the queries start").isEqualTo(4);
+
+        LongStream.range(0, 4).forEach(queue::recordStart);
+        measuredBytes.set(CAPACITY_BYTES / 2);
+        passMeasuredAge();
+        assertThat(queue.getGrantedCount()).as("with full memory").isEqualTo(4);
+
+        measuredBytes.set(CAPACITY_BYTES / 4);
+        queue.grantDuePermits();
+        queue.recordStart(4);
+        queue.grantDuePermits();
+        assertThat(queue.getGrantedCount()).as("beside a new query").isEqualTo(5);
+
+        passMeasuredAge();
+        assertThat(queue.getGrantedCount()).isEqualTo(6);
+        assertThat(secondQuery).isNotDone();
+    }
+
+    @Test
+    void aLongExclusiveQueryStaysAlone() {
+        acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
+        queue.recordStart(0);
+        passMeasuredAge();
+        assertThat(acquirePermit(2, 8, 0, Admission.RESERVED)).isNotDone();
+    }
+
+    private void passMeasuredAge() {
+        nowNanos.addAndGet(PermitQueue.MEASURED_AGE_NANOS);
+        queue.grantDuePermits();
     }
 
     private CompletableFuture<Void> acquirePermit(int roleId, int sizeClass, long stateBytes, Admission admission) {

@@ -17,7 +17,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,38 +84,6 @@ class KnownOverloadBugsTest {
                             .copyOut("COPY documents TO STDOUT (FORMAT csv)", OutputStream.nullOutputStream()));
 
             assertThat(errors).as("the errors of the exports").isEmpty();
-        }
-    }
-
-    /** A permit for a query without state takes about a twelfth of this pool. */
-    @Test
-    @KnownBug(id = "runtime-703", failure = "every role has a running query")
-    void largeQueryOfAFurtherRoleStartsBesideLongQueries(@TempDir Path directory) throws Exception {
-        int roleCount = 13;
-        List<Connection> connections = new ArrayList<>();
-        try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, 256 << 20, Map.of("query-threads", "1"))) {
-            for (int index = 0; index < roleCount; index++) {
-                cluster.executeSql(0, "CREATE USER analyst%d PASSWORD 'secret'".formatted(index));
-                connections.add(DriverManager.getConnection(cluster.getJdbcUrl(0), "analyst" + index, "secret"));
-            }
-            connections.forEach(connection -> {
-                var _ = QueryCluster.startQuery(
-                        connection, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS series (id)");
-            });
-            Await.waitUntil(
-                    "each query runs or waits",
-                    () -> cluster.readMetric("worker-1", "nyala_permits")
-                                    + cluster.readMetric("worker-1", "nyala_queued_queries")
-                            == roleCount);
-
-            Await.waitUntil(
-                    "every role has a running query",
-                    Duration.ofSeconds(10),
-                    () -> cluster.readMetric("worker-1", "nyala_permits") == roleCount);
-        } finally {
-            for (Connection connection : connections) {
-                connection.abort(Runnable::run);
-            }
         }
     }
 

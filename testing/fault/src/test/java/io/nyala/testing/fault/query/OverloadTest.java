@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -296,6 +297,27 @@ class OverloadTest {
                     }
                 },
                 Thread::startVirtualThread);
+    }
+
+    /** A permit for a query without state takes a twelfth of this pool. */
+    @Test
+    void largeQueryOfAFurtherRoleStartsBesideLongQueries() throws Exception {
+        int roleCount = 13;
+        List<Connection> connections = new ArrayList<>();
+        try {
+            for (int index = 0; index < roleCount; index++) {
+                cluster.executeSql(0, "CREATE USER reader%d PASSWORD 'secret'".formatted(index));
+                connections.add(DriverManager.getConnection(cluster.getJdbcUrl(0), "reader" + index, "secret"));
+                var _ = QueryCluster.startQuery(connections.getLast(), ENDLESS_QUERY);
+            }
+            waitUntil(
+                    "every role has a running query",
+                    () -> cluster.readMetric("worker-1", "nyala_permits") == roleCount);
+        } finally {
+            for (Connection connection : connections) {
+                connection.abort(Runnable::run);
+            }
+        }
     }
 
     private static void runUntilCanceled(Connection connection) {

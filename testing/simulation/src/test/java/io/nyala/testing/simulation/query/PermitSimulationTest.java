@@ -88,7 +88,7 @@ class PermitSimulationTest {
             NodeIdentity identity = process.getLocalIdentity();
             servers.put(
                     WorkerInfo.createAlive(identity.name(), identity.incarnation(), process.getLocalAddress(), "rack"),
-                    new PermitServer(process, 1L << 30, 1));
+                    new PermitServer(process, 1L << 30, 1, () -> 0));
         }
     }
 
