@@ -96,6 +96,11 @@ public interface MetadataService {
         return false;
     }
 
+    /** Whether this worker's metadata cannot advance, because a write to its disk has not returned for seconds. */
+    default boolean isStorageBlocked() {
+        return false;
+    }
+
     /** Returns the workers that hold an announced file. They change when repair moves the files of a retained write. */
     default Optional<List<String>> findHolders(long fileId) {
         return Optional.empty();

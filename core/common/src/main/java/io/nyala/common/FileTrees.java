@@ -2,6 +2,7 @@ package io.nyala.common;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -16,6 +17,21 @@ public final class FileTrees {
         if (!FileLookups.isDirectory(directory)) {
             Files.setPosixFilePermissions(
                     Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+        }
+    }
+
+    /** Creates directory and its missing parents below root. Throws NoSuchFileException if root is missing. */
+    public static void createDirectoriesBelow(Path root, Path directory) throws IOException {
+        Path path = root;
+        for (Path name : root.relativize(directory)) {
+            path = path.resolve(name);
+            try {
+                Files.createDirectory(path);
+            } catch (FileAlreadyExistsException e) {
+                if (!FileLookups.isDirectory(path)) {
+                    throw e;
+                }
+            }
         }
     }
 

@@ -26,6 +26,7 @@ final class MessageWriter {
     private final ReentrantLock socketLock = new ReentrantLock();
     private final OutputBuffer buffer = new OutputBuffer();
     private final WaitTimer waitTimer = new WaitTimer();
+    private final WaitTimer probeTimer = new WaitTimer();
     private int lengthOffset;
     /** The end of the last complete message. What follows it is left over from an encoding error. */
     private int completeLength;
@@ -184,7 +185,7 @@ final class MessageWriter {
 
     /** Returns for how long a write has been waiting for the client to read, or 0. For any thread. */
     long getWaitNanos() {
-        return waitTimer.getElapsedNanos();
+        return Math.max(waitTimer.getElapsedNanos(), probeTimer.getElapsedNanos());
     }
 
     private void writeDataRow(RowEncoder encoder, int row) {
@@ -238,10 +239,12 @@ final class MessageWriter {
 
     /** Like sendProbe, but waits for another write to end. */
     void sendProbeBlocking() {
+        probeTimer.beginWait();
         socketLock.lock();
         try {
             sendProbe();
         } finally {
+            probeTimer.finishWait();
             socketLock.unlock();
         }
     }

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,11 +40,15 @@ class WireChannelTest {
         Thread.sleep(MessageReceiver.MIN_SILENCE);
         client.getOutputStream().write(SYNC);
         receiver.receiveMessage(() -> {});
-        channel = new WireChannel(
+        channel = createChannel(server.getOutputStream());
+    }
+
+    private WireChannel createChannel(OutputStream output) {
+        return new WireChannel(
                 1,
                 receiver,
                 new MessageQueue(receiver, new SharedTimer(MessageQueue.READ_AHEAD_DELAY), () -> {}, () -> {}),
-                new MessageWriter(server.getOutputStream()),
+                new MessageWriter(output),
                 new PauseCounter(),
                 () -> {});
     }
@@ -113,6 +121,28 @@ class WireChannelTest {
         channel.verifyConnection();
 
         assertThat(receiver.readSendQueue().byteCount()).isPositive();
+    }
+
+    /** The session's locks expire only while it counts as idle. */
+    @Test
+    @Timeout(30)
+    void probeThatWaitsForAFullSocketCountsAsIdleTime() throws InterruptedException {
+        CompletableFuture<Void> writeStart = new CompletableFuture<>();
+        CompletableFuture<Void> clientRead = new CompletableFuture<>();
+        WireChannel blockedChannel = createChannel(new ByteArrayOutputStream() {
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                writeStart.complete(null);
+                clientRead.join();
+            }
+        });
+        Thread prober = Thread.ofPlatform().daemon().start(blockedChannel::verifyAfterDelay);
+        writeStart.join();
+
+        assertThat(blockedChannel.getIdleNanos()).isPositive();
+        clientRead.complete(null);
+        prober.join();
+        assertThat(blockedChannel.getIdleNanos()).isZero();
     }
 
     /** Each case has two readings of the queue's sizes, the timer, the retransmissions, the owner and the unanswered probes. */

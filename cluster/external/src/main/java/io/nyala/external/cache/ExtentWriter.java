@@ -1,5 +1,6 @@
 package io.nyala.external.cache;
 
+import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.storage.disk.StorageErrors;
@@ -9,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
 
 /** Writes an ExtentFile, which is complete with the last byte of its range. Each write must start a block. Confined to one thread. */
 final class ExtentWriter extends ObjectStores.RangeSink {
@@ -39,7 +41,9 @@ final class ExtentWriter extends ObjectStores.RangeSink {
         position = file.range().start();
         try {
             output = file.disk().runCall(() -> {
-                Files.createDirectories(file.getPath().getParent());
+                FileTrees.createDirectoriesBelow(
+                        file.disk().getPath(),
+                        Objects.requireNonNull(file.getPath().getParent()));
                 return Files.newOutputStream(file.getPath(), StandardOpenOption.CREATE_NEW);
             });
         } catch (IOException e) {

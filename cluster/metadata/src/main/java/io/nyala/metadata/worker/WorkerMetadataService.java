@@ -28,7 +28,6 @@ import io.nyala.metadata.proto.WorkerReport;
 import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.FileMetadataStorage;
-import io.nyala.metadata.store.MetadataStorage;
 import io.nyala.rpc.ControlLoop;
 import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.Registration;
@@ -121,9 +120,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         Executor applyExecutor = ThreadPools.createOnDemandPool("metadata-apply", 1);
         // Platform threads, since on one processor a virtual thread would wait behind the file work of other modules.
         Executor backgroundExecutor = ThreadPools.createOnDemandPool("metadata-background", BACKGROUND_THREAD_COUNT);
-        MetadataStorage storage = new FileMetadataStorage(config.dataDirectory(), backgroundExecutor);
         MetadataRuntime runtime = new MetadataRuntime(
-                storage,
+                new FileMetadataStorage(config.dataDirectory(), backgroundExecutor),
                 applyExecutor,
                 backgroundExecutor,
                 Runtime.getRuntime().availableProcessors(),
@@ -299,6 +297,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     @Override
+    public boolean isStorageBlocked() {
+        return metadata.isStorageBlocked();
+    }
+
+    @Override
     public boolean isCatalogReachable() {
         return link.findLeader() != null;
     }
@@ -334,12 +337,9 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
         Stream<String> archiveAlerts = runtime.storage().listArchives().stream()
                 .map(name -> "metadata with unacknowledged commits that a recovery has superseded is kept in metadata/"
                         + name);
-        return Stream.concat(
-                        archiveAlerts,
-                        metadata.isStorageBlocked()
-                                ? Stream.of("the disk blocks the writing of metadata")
-                                : Stream.empty())
-                .toList();
+        Stream<String> diskAlert =
+                Stream.of("the disk blocks the writing of metadata").filter(_ -> isStorageBlocked());
+        return Stream.concat(archiveAlerts, diskAlert).toList();
     }
 
     /** Returns the metadata bytes received by all routes, without fence polls. */

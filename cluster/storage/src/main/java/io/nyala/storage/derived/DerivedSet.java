@@ -2,6 +2,7 @@ package io.nyala.storage.derived;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.nyala.common.FileTrees;
 import io.nyala.common.Futures;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.ScanFile;
@@ -225,7 +226,7 @@ public final class DerivedSet {
         ByteString bytes = contents.concat(file.encodeFooter(entries));
         removedFiles.add(file);
         disk.runAction(() -> {
-            Files.createDirectories(directory);
+            FileTrees.createDirectoriesBelow(disk.getPath(), directory);
             Files.copy(bytes.newInput(), file.path());
         });
         removedFiles.remove(file);

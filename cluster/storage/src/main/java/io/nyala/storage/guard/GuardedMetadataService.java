@@ -182,6 +182,11 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
+    public boolean isStorageBlocked() {
+        return delegate.isStorageBlocked();
+    }
+
+    @Override
     public MetadataSnapshot getSnapshot() {
         return delegate.getSnapshot();
     }

@@ -26,12 +26,12 @@ public final class UnlinkedFiles {
      * @param progressListener runs after each system call
      */
     public static <T extends Closeable> T createFile(
-            Path directory, String suffix, Opener<T> opener, Runnable progressListener) throws IOException {
-        Path path = directory.resolve(UUID.randomUUID() + suffix);
+            ScratchDirectory directory, String suffix, Opener<T> opener, Runnable progressListener) throws IOException {
+        Path path = directory.path().resolve(UUID.randomUUID() + suffix);
         try {
             createPrivateFile(path, progressListener);
         } catch (NoSuchFileException _) {
-            Files.createDirectories(directory);
+            directory.createDirectory();
             progressListener.run();
             createPrivateFile(path, progressListener);
         }

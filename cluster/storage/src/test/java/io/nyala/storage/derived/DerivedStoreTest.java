@@ -1,9 +1,13 @@
 package io.nyala.storage.derived;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.FileTrees;
 import io.nyala.storage.local.DiskSet;
+import io.nyala.storage.local.ScratchDirectory;
+import io.nyala.storage.local.UnlinkedFiles;
 import io.nyala.storage.read.ReadAccount;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +60,26 @@ class DerivedStoreTest {
                 .forEach(index -> assertThat(readContent(index)).contains(getContent(index)));
         new DerivedStore(disks).retainSets(Set.of());
         assertThat(listFiles()).isEmpty();
+    }
+
+    /** The empty directory would count as a replaced disk, and take replicas on the file system above it. */
+    @Test
+    void writesDoNotRecreateARemovedStorageDirectory() throws IOException {
+        Path firstPath = root.resolve("disk-1");
+        Path secondPath = root.resolve("disk-2");
+        ScratchDirectory scratch = disks.chooseScratchDirectory("spill");
+        FileTrees.deleteTree(firstPath);
+        FileTrees.deleteTree(secondPath);
+
+        assertThatThrownBy(() -> UnlinkedFiles.createFile(scratch, ".spill", Files::newInputStream, () -> {}))
+                .isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> {
+                    set.addEntry(getKey(1), 1, getContent(1));
+                    set.flushEntries();
+                })
+                .isInstanceOf(IOException.class);
+        assertThat(firstPath).doesNotExist();
+        assertThat(secondPath).doesNotExist();
     }
 
     @Test

@@ -37,7 +37,7 @@ final class HandshakeProbe {
 
     /**
      * Returns whether a pong has arrived since the previous call. Other frames do not count, since they also arrive
-     * during a one-way partition.
+     * during a one-way partition. Nor does the pong of a peer without a pending handshake, which has not accepted this connection.
      */
     boolean pollPong() {
         long previousCheckNanos = lastCheckNanos;

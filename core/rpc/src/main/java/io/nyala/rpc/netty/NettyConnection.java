@@ -46,6 +46,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
 
     private final ConnectionLoop loop;
     private final MessageRouter router;
+    private final UnverifiedChannels unverifiedChannels;
     private final String peerAddress;
     private final SilenceTimer silenceTimer;
     private final Queue<WireFrame> outboundFrames = new ConcurrentLinkedQueue<>();
@@ -67,7 +68,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
     private long lastWriteNanos = System.nanoTime();
     private boolean decodedFrame;
 
-    NettyConnection(ConnectionLoop loop, MessageRouter router, String peerAddress, Duration silenceTimeout) {
+    NettyConnection(
+            ConnectionLoop loop,
+            MessageRouter router,
+            UnverifiedChannels unverifiedChannels,
+            String peerAddress,
+            Duration silenceTimeout) {
+        this.unverifiedChannels = unverifiedChannels;
         this.loop = loop;
         this.router = router;
         this.peerAddress = peerAddress;
@@ -114,6 +121,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
         enqueueFrame(WireFrame.createSignal(WireFrame.Kind.PING));
     }
 
+    private void sendPong() {
+        enqueueFrame(WireFrame.createPong(!unverifiedChannels.isEmpty()));
+    }
+
+    /** Counts only the pongs of a peer that may have accepted a pending connection. */
     long getLastPongNanos() {
         return lastPongNanos;
     }
@@ -283,7 +295,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
     public void channelReadComplete(ChannelHandlerContext context) {
         silenceTimer.resetSilence();
         if (!decodedFrame && System.nanoTime() - lastWriteNanos > silenceTimer.getPingIntervalNanos()) {
-            enqueueFrame(WireFrame.createSignal(WireFrame.Kind.PONG));
+            sendPong();
         }
         decodedFrame = false;
     }
@@ -307,8 +319,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
         switch (frame.kind()) {
             case MESSAGE, REQUEST -> routeMessage(frame);
             case RESPONSE, ERROR -> pendingRequests.completeRequest(frame);
-            case PING -> enqueueFrame(WireFrame.createSignal(WireFrame.Kind.PONG));
-            case PONG -> lastPongNanos = System.nanoTime();
+            case PING -> sendPong();
+            case PONG -> lastPongNanos = frame.mayHavePendingHandshake() ? System.nanoTime() : lastPongNanos;
         }
     }
 

@@ -211,7 +211,8 @@ public final class NettyTransport implements RpcTransport, AutoCloseable {
     }
 
     NettyConnection createConnection(ConnectionLoop loop, String peerAddress) {
-        NettyConnection connection = new NettyConnection(loop, router, peerAddress, config.silenceTimeout());
+        NettyConnection connection =
+                new NettyConnection(loop, router, unverifiedChannels, peerAddress, config.silenceTimeout());
         connection.start();
         String reason = disconnectReason;
         if (reason != null) {

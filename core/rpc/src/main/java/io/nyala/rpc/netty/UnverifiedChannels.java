@@ -16,6 +16,7 @@ final class UnverifiedChannels {
 
     private final SequencedSet<Channel> channels = new LinkedHashSet<>();
     private final IntSupplier controlConnectionCount;
+    private volatile boolean isEmpty = true;
     private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
     /** @param controlConnectionCount raises the limit, since all peers may open their other lanes at once */
@@ -26,6 +27,7 @@ final class UnverifiedChannels {
     /** Closes the oldest channel at the limit. Refusing the newest would let silent connections exclude every peer. */
     void addChannel(Channel channel) {
         channels.add(channel);
+        isEmpty = false;
         if (channels.size() > BASE_CHANNEL_COUNT + controlConnectionCount.getAsInt()) {
             channels.removeFirst().close();
         }
@@ -33,6 +35,12 @@ final class UnverifiedChannels {
 
     void removeChannel(Channel channel) {
         channels.remove(channel);
+        isEmpty = channels.isEmpty();
+    }
+
+    /** Thread-safe. */
+    boolean isEmpty() {
+        return isEmpty;
     }
 
     void logRefusal(Channel channel) {

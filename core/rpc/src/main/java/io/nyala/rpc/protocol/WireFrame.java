@@ -13,6 +13,9 @@ public record WireFrame(Kind kind, int messageType, int requestId, ByteBuf paylo
     /** A direct payload above this size is written by reference; anything else is copied behind its header. */
     private static final int MAX_COPIED_BYTES = 2048;
 
+    /** The request id of a PONG whose sender has no accepted connection in its handshake. Releases up to 0.5 send 0. */
+    private static final int NO_PENDING_HANDSHAKE = 1;
+
     private static final Kind[] KINDS = Kind.values();
 
     public enum Kind {
@@ -26,6 +29,15 @@ public record WireFrame(Kind kind, int messageType, int requestId, ByteBuf paylo
 
     public static WireFrame createSignal(Kind kind) {
         return new WireFrame(kind, 0, 0, Unpooled.EMPTY_BUFFER);
+    }
+
+    public static WireFrame createPong(boolean hasPendingHandshake) {
+        return new WireFrame(Kind.PONG, 0, hasPendingHandshake ? 0 : NO_PENDING_HANDSHAKE, Unpooled.EMPTY_BUFFER);
+    }
+
+    /** Applies to a PONG. */
+    public boolean mayHavePendingHandshake() {
+        return requestId != NO_PENDING_HANDSHAKE;
     }
 
     /** Returns a handler that splits the stream at length prefixes, removes them, and refuses more than maxBytes. */

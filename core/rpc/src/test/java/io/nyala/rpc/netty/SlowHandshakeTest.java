@@ -45,6 +45,7 @@ class SlowHandshakeTest {
     private final CompletableFuture<Connection> acceptedControlConnection = new CompletableFuture<>();
     private volatile boolean delaysChallenges;
     private volatile boolean blocksClientBytes;
+    private volatile boolean acceptsNoConnection;
 
     SlowHandshakeTest() throws IOException {}
 
@@ -120,6 +121,15 @@ class SlowHandshakeTest {
         assertSilenceTimeout();
     }
 
+    /** The connection never reaches the server, like one in the backlog of a node without file descriptors. */
+    @Test
+    void silenceTimeoutAppliesToAPeerThatAcceptsNoConnection() {
+        acceptsNoConnection = true;
+        assertSilenceTimeout();
+        assertThat(sendRequest(client.getConnection(proxyAddress, Lane.CONTROL)))
+                .isEqualTo(7);
+    }
+
     private void assertSilenceTimeout() {
         assertThatThrownBy(() -> sendRequest(client.getConnection(proxyAddress, Lane.BULK)))
                 .hasMessageContaining("no response for 2000 ms to the handshake");
@@ -130,6 +140,9 @@ class SlowHandshakeTest {
             while (true) {
                 Socket clientSocket = proxyListener.accept();
                 proxySockets.add(clientSocket);
+                if (acceptsNoConnection) {
+                    continue;
+                }
                 Socket serverSocket = new Socket(
                         InetAddress.getLoopbackAddress(),
                         server.getLocalAddress().port());

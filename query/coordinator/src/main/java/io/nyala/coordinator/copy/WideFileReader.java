@@ -213,7 +213,7 @@ final class WideFileReader implements AutoCloseable {
             buffer.writeBytes(encoded);
             firstRow += rowCount;
             if (buffer.size() >= WRITE_BUFFER_BYTES || firstRow == rowGroup.rowCount()) {
-                file.writeBytes(position, buffer.toByteArray(), 0, buffer.size());
+                file.writeAndWait(position, buffer.toByteArray(), 0, buffer.size());
                 position += buffer.size();
                 buffer.reset();
             }
@@ -235,7 +235,7 @@ final class WideFileReader implements AutoCloseable {
 
     private ByteBuffer readExtent(Extent extent) {
         byte[] bytes = new byte[extent.length];
-        file.readBytes(extent.position, bytes, bytes.length, extent.checksum);
+        file.readAndWait(extent.position, bytes, bytes.length, extent.checksum);
         return ByteBuffer.wrap(bytes);
     }
 }

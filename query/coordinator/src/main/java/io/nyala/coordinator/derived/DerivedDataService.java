@@ -1,5 +1,7 @@
 package io.nyala.coordinator.derived;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.index.IndexCluster;
 import io.nyala.coordinator.index.IndexServer;
 import io.nyala.execution.ExecutionEngine;
@@ -63,9 +65,13 @@ public final class DerivedDataService {
         this.environment = environment;
         indexes =
                 new IndexServer(new IndexCluster(environment.transport, environment.membership, environment.metadata));
-        environment.transport.registerHandler(
-                STATUS_MESSAGE,
-                message -> message.respond(getLocalStatuses(message.parsePayload(DerivedStatusRequest.parser()))));
+        environment.transport.registerHandler(STATUS_MESSAGE, message -> {
+            // Statements would wait for the pending builds and the metadata version of such a worker.
+            if (environment.metadata.isStorageBlocked()) {
+                throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the disk of the data directory is blocked");
+            }
+            message.respond(getLocalStatuses(message.parsePayload(DerivedStatusRequest.parser())));
+        });
     }
 
     /**

@@ -93,6 +93,7 @@ public final class LogRecorder {
                     lostCount);
         }
         spool.writeSegments();
+        spool.recoverSegments(minSequence);
     }
 
     LogRecords readSegments(LogRequest request) {

@@ -2,25 +2,41 @@ package io.nyala.coordinator.log;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
+import io.nyala.common.DurableFiles;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.VersionedFile;
 import io.nyala.runtime.proto.LogRecords;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The segments of one system log on this worker's disk, until its table has them. A segment's name is its sequence. Thread-safe. */
 final class LogSpool {
     static final int SEGMENT_BYTES = 256 << 10;
 
+    private static final Logger LOG = LoggerFactory.getLogger(LogSpool.class);
     private static final VersionedFile FORMAT = new VersionedFile(1);
+    private static final String UNREADABLE_SUFFIX = ".unreadable";
+
+    /** After this many consecutive failed reads a segment is set aside, since it would keep all later ones from their table. */
+    private static final int MAX_FAILURE_COUNT = 3;
+
+    /** A read of a bad sector can take seconds. */
+    private static final long RECOVERY_INTERVAL_NANOS = Duration.ofMinutes(10).toNanos();
 
     private final Path directory;
     private final long maxBytes;
@@ -35,6 +51,16 @@ final class LogSpool {
     @GuardedBy("this")
     private long lastSequence;
 
+    @GuardedBy("this")
+    private final Map<Long, Integer> failureCountsBySequence = new HashMap<>();
+
+    /** The segments that have been set aside. */
+    @GuardedBy("this")
+    private final Set<Path> unreadablePaths = new TreeSet<>();
+
+    @GuardedBy("this")
+    private long nextRecoveryNanos = System.nanoTime();
+
     LogSpool(Path directory, long maxBytes) throws IOException {
         this.directory = Files.createDirectories(directory);
         this.maxBytes = maxBytes;
@@ -45,6 +71,8 @@ final class LogSpool {
                 if (name.matches("[0-9]{1,18}")) {
                     sizesBySequence.put(Long.parseLong(name), Files.size(file));
                     lastSequence = sizesBySequence.lastKey();
+                } else if (name.endsWith(UNREADABLE_SUFFIX)) {
+                    unreadablePaths.add(file);
                 } else {
                     Files.delete(file); // A crash has interrupted its write.
                 }
@@ -79,6 +107,31 @@ final class LogSpool {
         }
     }
 
+    /** Gives each segment that was set aside, and is readable again, a new sequence of at least minSequence. */
+    synchronized void recoverSegments(long minSequence) throws IOException {
+        if (unreadablePaths.isEmpty() || System.nanoTime() - nextRecoveryNanos < 0) {
+            return;
+        }
+        nextRecoveryNanos = System.nanoTime() + RECOVERY_INTERVAL_NANOS;
+        for (Path path : List.copyOf(unreadablePaths)) {
+            try {
+                FORMAT.readContent(path);
+            } catch (NoSuchFileException _) {
+                unreadablePaths.remove(path);
+                continue;
+            } catch (IOException e) {
+                LOG.warn("The records in {} are still unreadable: {}", path, e.toString());
+                continue;
+            }
+            long sizeBytes = Files.size(path);
+            lastSequence = Math.max(lastSequence + 1, minSequence);
+            Files.move(path, getPath(lastSequence));
+            unreadablePaths.remove(path);
+            sizesBySequence.put(lastSequence, sizeBytes);
+            DurableFiles.syncPath(directory);
+        }
+    }
+
     /** Returns 0 if there is no segment. */
     synchronized long getLastStoredSequence() {
         return sizesBySequence.isEmpty() ? 0 : sizesBySequence.lastKey();
@@ -91,7 +144,7 @@ final class LogSpool {
         }
     }
 
-    /** Returns about SEGMENT_BYTES of the oldest records after afterSequence. A damaged segment counts as empty. */
+    /** Returns about SEGMENT_BYTES of the oldest records after afterSequence. A damaged segment counts as empty, and so does one that is set aside. */
     synchronized LogRecords.Builder readSegments(long afterSequence) throws IOException {
         LogRecords.Builder result = LogRecords.newBuilder();
         long byteCount = 0;
@@ -112,10 +165,30 @@ final class LogSpool {
         if (unwritten != null) {
             return unwritten;
         }
-        String body = FORMAT.findContent(getPath(sequence))
-                .map(VersionedFile.Content::body)
-                .orElse("");
-        return Base64.getDecoder().decode(body.strip());
+        try {
+            String body = FORMAT.findContent(getPath(sequence))
+                    .map(VersionedFile.Content::body)
+                    .orElse("");
+            failureCountsBySequence.remove(sequence);
+            return Base64.getDecoder().decode(body.strip());
+        } catch (IOException e) {
+            LOG.warn("Cannot read the records in {}: {}", getPath(sequence), e.toString());
+            if (failureCountsBySequence.merge(sequence, 1, Integer::sum) < MAX_FAILURE_COUNT) {
+                throw e;
+            }
+            setSegmentAside(sequence);
+            return new byte[0];
+        }
+    }
+
+    /** The sequence stays in sizesBySequence, and is read as empty until deleteSegments passes it. */
+    @GuardedBy("this")
+    private void setSegmentAside(long sequence) throws IOException {
+        Path path = Files.move(getPath(sequence), directory.resolve(sequence + UNREADABLE_SUFFIX));
+        unreadablePaths.add(path);
+        failureCountsBySequence.remove(sequence);
+        LOG.error("Later records are loaded without those in {}, which follow once it is readable", path);
+        DurableFiles.syncPath(directory);
     }
 
     private Path getPath(long sequence) {

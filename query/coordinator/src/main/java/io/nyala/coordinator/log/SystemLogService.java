@@ -21,12 +21,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,7 +40,7 @@ import org.slf4j.event.Level;
 public final class SystemLogService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SystemLogService.class);
 
-    /** A collector that keeps failing is replaced after this many rounds. */
+    /** A collector that hangs is replaced after this many rounds. */
     private static final int ROUNDS_PER_TURN = 15;
 
     private static final int LOAD_SENDER_SEGMENTS = 161;
@@ -52,6 +54,7 @@ public final class SystemLogService implements AutoCloseable {
     private final Path directory;
     private final Duration interval;
     private final Map<String, LogRecorder> recordersByName = new ConcurrentHashMap<>();
+    private final Map<String, Integer> retentionDaysByName = new ConcurrentHashMap<>();
     private final Executor readExecutor = ThreadPools.createOnDemandPool("system-log-read", 1);
 
     /** Separate from loadExecutor, so that a round that waits for the catalog does not keep records from the disk. */
@@ -75,11 +78,14 @@ public final class SystemLogService implements AutoCloseable {
                     CompletableFuture.supplyAsync(() -> recorder.readSegments(request), readExecutor));
         });
         transport.registerHandler(LOAD_SENDER_SEGMENTS, message -> {
-            SystemLog log =
-                    getRecorder(message.parsePayload(LogRequest.parser())).getLog();
+            LogRequest request = message.parsePayload(LogRequest.parser());
+            SystemLog log = getRecorder(request).getLog();
             String senderName = message.getSender().name();
             loadExecutor.execute(() -> ServiceSteps.runStep(
-                    () -> message.respond(new LogCollection(log, services, transport).loadWorker(senderName)),
+                    () -> message.respond(
+                            request.getLoadsAllWorkers()
+                                    ? runRound(log)
+                                    : new LogCollection(log, services, transport).loadWorker(senderName)),
                     message::respondWithError));
         });
     }
@@ -87,6 +93,7 @@ public final class SystemLogService implements AutoCloseable {
     /** Starts to store and load log. Its table keeps the current day in UTC and retentionDays before. */
     public LogRecorder openLog(SystemLog log, int retentionDays) throws IOException {
         LogRecorder recorder = new LogRecorder(log, directory.resolve(log.name()));
+        retentionDaysByName.put(log.name(), retentionDays);
         recordersByName.put(log.name(), recorder);
         scheduleTask(
                 storeExecutor,
@@ -101,7 +108,7 @@ public final class SystemLogService implements AutoCloseable {
         });
         scheduleTask(loadExecutor, log, interval, "load", () -> {
             if (isCollector()) {
-                new LogCollection(log, services, transport).runRound(retentionDays);
+                runOrDelegateRound(log);
             }
         });
         return recorder;
@@ -134,6 +141,31 @@ public final class SystemLogService implements AutoCloseable {
                             recorder.getLog().name(),
                             failure.toString()));
         }
+    }
+
+    /** The cause of a failure may be this worker's own disk. */
+    private void runOrDelegateRound(SystemLog log) throws IOException {
+        try {
+            runRound(log);
+        } catch (IOException | RuntimeException e) {
+            List<WorkerInfo> peers = listLoaders();
+            if (!peers.isEmpty()) {
+                LogRequest request = LogRequest.newBuilder()
+                        .setLogName(log.name())
+                        .setLoadsAllWorkers(true)
+                        .build();
+                var _ = peers.get(ThreadLocalRandom.current().nextInt(peers.size()))
+                        .getConnection(transport, Lane.BULK)
+                        .request(LOAD_SENDER_SEGMENTS, request, LogWatermarks.parser(), LOAD_TIMEOUT);
+            }
+            throw e;
+        }
+    }
+
+    private LogWatermarks runRound(SystemLog log) throws IOException {
+        new LogCollection(log, services, transport)
+                .runRound(Objects.requireNonNull(retentionDaysByName.get(log.name())));
+        return LogCollection.readWatermarks(log, services.metadata().getSnapshot());
     }
 
     private LogRecorder getRecorder(LogRequest request) {

@@ -217,12 +217,14 @@ public final class StatementScopes {
     private <T> Supplier<T> tryPlanning(MetadataSnapshot snapshot, Function<SnapshotScope, T> planner) {
         long startNanos = System.nanoTime();
         try {
-            SnapshotScope candidate = createScope(snapshot);
-            T result = planner.apply(candidate);
-            return () -> {
-                scope = candidate;
-                return result;
-            };
+            return MetadataRepairWait.callWithRetries(session, () -> {
+                SnapshotScope candidate = createScope(snapshot);
+                T result = planner.apply(candidate);
+                return () -> {
+                    scope = candidate;
+                    return result;
+                };
+            });
         } catch (NyalaException e) {
             return () -> {
                 throw e;

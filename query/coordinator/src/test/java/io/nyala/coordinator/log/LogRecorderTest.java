@@ -3,12 +3,16 @@ package io.nyala.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.nyala.coordinator.system.SystemLog;
 import io.nyala.runtime.proto.AuditRecord;
 import io.nyala.runtime.proto.LogRequest;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,5 +37,41 @@ class LogRecorderTest {
                         .readSegments(LogRequest.getDefaultInstance())
                         .getRecordsList())
                 .containsExactly(record.toByteString());
+    }
+
+    @Test
+    void unreadableSegmentIsSkippedAndServedOnceItIsReadable(@TempDir Path root) throws IOException {
+        Path directory = root.resolve("audit_log");
+        LogRecorder recorder = new LogRecorder(SystemLog.AUDIT_LOG, directory);
+        AuditRecord firstRecord = AuditRecord.newBuilder().setUserName("kim").build();
+        AuditRecord secondRecord = AuditRecord.newBuilder().setUserName("lee").build();
+        recorder.addRecord(firstRecord);
+        recorder.writeSegments(1, false);
+        recorder.addRecord(secondRecord);
+        recorder.writeSegments(2, false);
+        Path savedPath = Files.move(directory.resolve("1"), root.resolve("saved"));
+        Files.createDirectory(directory.resolve("1"));
+
+        for (int count = 0; count < 2; count++) {
+            assertThatThrownBy(() -> recorder.readSegments(LogRequest.getDefaultInstance()))
+                    .isInstanceOf(UncheckedIOException.class);
+        }
+        assertThat(recorder.readSegments(LogRequest.getDefaultInstance()).getRecordsList())
+                .containsExactly(secondRecord.toByteString());
+
+        LogRequest nextRequest = LogRequest.newBuilder()
+                .setCommittedSequence(2)
+                .setAfterSequence(2)
+                .build();
+        assertThat(restartAndRead(directory, nextRequest)).isEmpty();
+        Files.move(savedPath, directory.resolve("1.unreadable"), StandardCopyOption.REPLACE_EXISTING);
+        assertThat(restartAndRead(directory, nextRequest)).containsExactly(firstRecord.toByteString());
+        assertThat(directory.resolve("1.unreadable")).doesNotExist();
+    }
+
+    private static List<ByteString> restartAndRead(Path directory, LogRequest request) throws IOException {
+        LogRecorder recorder = new LogRecorder(SystemLog.AUDIT_LOG, directory);
+        recorder.writeSegments(request.getCommittedSequence() + 1, false);
+        return recorder.readSegments(request).getRecordsList();
     }
 }

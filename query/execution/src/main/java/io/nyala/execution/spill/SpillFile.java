@@ -31,7 +31,7 @@ final class SpillFile {
         this.progressListener = progressListener;
         this.directory = directory;
         channel = UnlinkedFiles.createFile(
-                directory.path(),
+                directory,
                 ".spill",
                 path -> FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE),
                 progressListener);

@@ -1,6 +1,5 @@
 package io.nyala.runtime.spool;
 
-import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.io.IOException;
@@ -29,7 +28,6 @@ public final class InputSpool implements AutoCloseable {
     private record StoredChunk(long fileOffset, int checksum) {}
 
     private final InputStream source;
-    private final SpoolDirectory directory;
     private final SpoolFile file;
     private final List<Waiter> waiters = new ArrayList<>();
     /** The whole input if it is shorter than a chunk, in which case no file is created. */
@@ -47,7 +45,6 @@ public final class InputSpool implements AutoCloseable {
     /** Takes over source, whose close must end a read that is in progress. */
     public InputSpool(InputStream source, SpoolDirectory directory, long capacityBytes) {
         this.source = source;
-        this.directory = directory;
         this.file = directory.createFile();
         ensureCapacity(capacityBytes);
         Thread.ofVirtual().name("copy-receiver").start(this::receiveInput);
@@ -163,7 +160,7 @@ public final class InputSpool implements AutoCloseable {
             chunk = Objects.requireNonNull(chunksByPosition.get(position));
         }
         byte[] bytes = new byte[length];
-        file.readBytes(chunk.fileOffset(), bytes, length, chunk.checksum());
+        file.readAndWait(chunk.fileOffset(), bytes, length, chunk.checksum());
         return ByteBuffer.wrap(bytes);
     }
 
@@ -201,17 +198,9 @@ public final class InputSpool implements AutoCloseable {
         }
     }
 
-    /** Another thread writes, because the carrier of this virtual thread also serves client connections. */
     private void storeChunk(long position, byte[] bytes, int length) {
         StoredChunk chunk = new StoredChunk(allocateFileOffset(), SpoolFile.computeChecksum(bytes, length));
-        Futures.awaitResult(directory
-                .getWatchdog()
-                .submitJob(
-                        () -> {
-                            file.writeBytes(chunk.fileOffset(), bytes, 0, length);
-                            return true;
-                        },
-                        directory.writeExecutor));
+        file.writeAndWait(chunk.fileOffset(), bytes, 0, length);
         synchronized (this) {
             chunksByPosition.put(position, chunk);
         }

@@ -6,6 +6,7 @@ import io.nyala.common.ThreadPools;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.execution.spill.DiskLimit;
 import io.nyala.storage.disk.DiskWatchdog;
+import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.storage.local.UnlinkedFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -94,6 +95,9 @@ public final class SpoolDirectory {
 
     RandomAccessFile openFile() throws IOException {
         return UnlinkedFiles.createFile(
-                directory, ".spool", path -> new RandomAccessFile(path.toFile(), "rw"), watchdog::recordProgress);
+                new ScratchDirectory(directory),
+                ".spool",
+                path -> new RandomAccessFile(path.toFile(), "rw"),
+                watchdog::recordProgress);
     }
 }

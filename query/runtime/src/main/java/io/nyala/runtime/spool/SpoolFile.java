@@ -1,6 +1,7 @@
 package io.nyala.runtime.spool;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Registration;
@@ -47,6 +48,19 @@ public final class SpoolFile implements AutoCloseable {
         }
     }
 
+    /** Waits for another thread's write, or until the disk counts as blocked. */
+    public void writeAndWait(long position, byte[] bytes, int offset, int length) {
+        Futures.awaitResult(directory
+                .getWatchdog()
+                .submitJob(
+                        () -> {
+                            writeBytes(position, bytes, offset, length);
+                            return true;
+                        },
+                        directory.writeExecutor));
+    }
+
+    /** Waits for as long as the disk blocks. */
     public void writeBytes(long position, byte[] bytes, int offset, int length) {
         reserveLength(position + length);
         synchronized (fileLock) {
@@ -65,7 +79,16 @@ public final class SpoolFile implements AutoCloseable {
         return (int) checksum.getValue();
     }
 
-    /** @param expectedChecksum the result of computeChecksum for the range before it was written */
+    /**
+     * Waits for another thread's read, or until the disk counts as blocked.
+     *
+     * @param expectedChecksum the result of computeChecksum for the range before it was written
+     */
+    public void readAndWait(long position, byte[] bytes, int length, int expectedChecksum) {
+        Futures.awaitResult(startRead(position, bytes, length, expectedChecksum));
+    }
+
+    /** Waits for as long as the disk blocks. */
     public void readBytes(long position, byte[] bytes, int length, int expectedChecksum) {
         synchronized (fileLock) {
             try (Registration _ = directory.getWatchdog().beginCall()) {
@@ -80,7 +103,7 @@ public final class SpoolFile implements AutoCloseable {
         }
     }
 
-    /** Like readBytes, without waiting. The result fails if the disk is blocked, and bytes may then still be written later. */
+    /** Like readAndWait, without waiting. The result fails if the disk is blocked, and bytes may then still be written later. */
     CompletableFuture<byte[]> startRead(long position, byte[] bytes, int length, int expectedChecksum) {
         return directory
                 .getWatchdog()

@@ -8,6 +8,8 @@ import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.memory.MemoryQuota;
 import io.nyala.execution.spill.DiskLimit;
+import io.nyala.rpc.Registration;
+import io.nyala.storage.disk.DiskWatchdog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,6 +59,24 @@ class InputSpoolTest {
             }
         }
         assertThat(spools.getDiskBytes()).isZero();
+    }
+
+    @Test
+    void readFailsOnceTheDiskCountsAsBlocked() throws IOException {
+        SpoolDirectory spools = new SpoolDirectory(directory, NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE));
+        try (InputSpool spool =
+                new InputSpool(new ByteArrayInputStream(new byte[CHUNK_BYTES]), spools, CAPACITY_BYTES)) {
+            spool.getBufferedFuture(Long.MAX_VALUE).join();
+            try (Registration _ = spools.getWatchdog().beginCall()) {
+                for (int count = 0; count < DiskWatchdog.BLOCKED_CHECK_COUNT; count++) {
+                    spools.getWatchdog().checkDisk();
+                }
+
+                assertThatThrownBy(() -> spool.openStream().read())
+                        .hasMessageContaining("has completed no read or write");
+            }
+            assertThat(spool.openStream().readAllBytes()).hasSize(CHUNK_BYTES);
+        }
     }
 
     @Test

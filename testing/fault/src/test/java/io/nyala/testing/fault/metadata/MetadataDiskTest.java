@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,16 @@ class MetadataDiskTest {
                 assertThatThrownBy(() -> LocalCluster.executeSql(session, "TABLE trips"))
                         .hasFieldOrPropertyWithValue("SQLState", "57P03")
                         .hasMessageContaining("the disk of its data directory does not answer");
+
+                try (Connection other = cluster.openConnection(0);
+                        Statement statement = other.createStatement()) {
+                    // The statement's own wait for a worker that lacks its commit is 60 s.
+                    statement.execute("SET statement_timeout = '50s'");
+                    statement.execute("CREATE INDEX ON trips (km)");
+                    assertThat((Throwable) statement.getWarnings())
+                            .as("the notice of an unfinished wait")
+                            .isNull();
+                }
             } finally {
                 Files.delete(trigger);
             }

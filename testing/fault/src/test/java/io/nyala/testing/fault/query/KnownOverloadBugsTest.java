@@ -2,28 +2,17 @@ package io.nyala.testing.fault.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
-import io.nyala.rpc.Lane;
-import io.nyala.rpc.NodeAddress;
-import io.nyala.rpc.config.TransportConfig;
-import io.nyala.rpc.netty.NettyTransport;
-import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -37,7 +26,6 @@ import org.postgresql.PGConnection;
 /** Each test has its own nodes, because one needs cold workers and others exhaust their heaps or permits. */
 @Timeout(240)
 class KnownOverloadBugsTest {
-    private static final int ECHO_TYPE = 140;
 
     private interface SessionTask {
         void runStatement(Connection connection, int sessionIndex) throws SQLException, IOException;
@@ -85,45 +73,6 @@ class KnownOverloadBugsTest {
 
             assertThat(errors).as("the errors of the exports").isEmpty();
         }
-    }
-
-    /** The proxy forwards the CONTROL connection. Further ones stay in its backlog, as in that of a node without file descriptors. */
-    @Test
-    @KnownBug(id = "runtime-704", failure = "the connection has failed")
-    void connectionThatIsNeverAcceptedFailsAfterTheSilenceTimeout() throws Exception {
-        Duration silenceTimeout = Duration.ofSeconds(2);
-        InetAddress loopback = InetAddress.getLoopbackAddress();
-        try (NettyTransport server = NettyTransport.start(TransportConfig.forLoopback("server"));
-                NettyTransport client = NettyTransport.start(
-                        TransportConfig.forLoopback("client").withSilenceTimeout(silenceTimeout));
-                ServerSocket proxy = new ServerSocket(0, 8, loopback)) {
-            NodeAddress address = new NodeAddress("127.0.0.1", proxy.getLocalPort());
-            server.registerHandler(ECHO_TYPE, message -> message.respond(Unpooled.EMPTY_BUFFER));
-            CompletableFuture<Boolean> response = client.getConnection(address, Lane.CONTROL)
-                    .request(ECHO_TYPE, Unpooled.EMPTY_BUFFER, _ -> true, Duration.ofSeconds(60));
-            try (Socket clientSocket = proxy.accept();
-                    Socket serverSocket =
-                            new Socket(loopback, server.getLocalAddress().port())) {
-                forwardBytes(clientSocket, serverSocket);
-                forwardBytes(serverSocket, clientSocket);
-                assertThat(response.join()).isTrue();
-                CompletableFuture<Exception> failure = new CompletableFuture<>();
-
-                client.getConnection(address, Lane.BULK).addCloseListener(failure::complete);
-
-                Await.waitUntil("the connection has failed", silenceTimeout.multipliedBy(3), failure::isDone);
-            }
-        }
-    }
-
-    private static void forwardBytes(Socket source, Socket destination) {
-        Thread.ofPlatform().daemon().start(() -> {
-            try {
-                source.getInputStream().transferTo(destination.getOutputStream());
-            } catch (IOException _) {
-                // The test has closed the sockets.
-            }
-        });
     }
 
     /** Runs task repeatCount times in each of sessionCount concurrent sessions of worker-1, and returns the errors. */

@@ -1,0 +1,35 @@
+package io.nyala.coordinator.session;
+
+import io.nyala.metadata.blob.CorruptBlobException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Repeats a step of a statement that has met a corrupt metadata file, whose content the worker copies from another node. */
+final class MetadataRepairWait {
+    /** Includes the statement's earlier waits for the catalog. */
+    private static final long TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
+
+    private static final long RETRY_DELAY_MILLIS = 200;
+
+    private MetadataRepairWait() {}
+
+    /** @param step must have no effect if it fails */
+    static <T> T callWithRetries(Session session, Supplier<T> step) {
+        while (true) {
+            try {
+                return step.get();
+            } catch (CorruptBlobException e) {
+                long startNanos = System.nanoTime();
+                if (session.getCatalogCalls().getWaitedNanos() > TIMEOUT_NANOS) {
+                    throw e;
+                }
+                session.getCancellation()
+                        .awaitResult(new CompletableFuture<Boolean>()
+                                .completeOnTimeout(true, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+                session.getCatalogCalls().recordWait(System.nanoTime() - startNanos);
+            }
+        }
+    }
+}
