@@ -17,3 +17,5 @@ A pipeline with a parameter of 140 kB behind a lock did the same without a limit
 **Test.** `MessageQueueTest.readOfBufferedInputDoesNotAdvanceTheSendTime`, which failed before the fix.
 
 **Cost.** Two `ioctl` calls per request. A client that is always ahead of its worker pays a probe of 20 ms when a conflicting write overtakes its commit.
+
+The tester's script passes in both variants. One run of the variant with the lock ended as a failure of its harness, whose message was not kept.

@@ -159,6 +159,7 @@ final class MessageQueue {
         try {
             boolean hasInput = !arrivals.isEmpty()
                     || failure != null
+                    || receiver.hasUnreadBytes()
                     || receiver.hasInputEnded()
                     || receiver.hasReceivedTerminate();
             if (hasInput || owner != Owner.NOBODY) {

@@ -69,6 +69,15 @@ final class MessageReceiver {
         return hasInputEnded;
     }
 
+    /** Whether the kernel holds input. For any thread. */
+    boolean hasUnreadBytes() {
+        try {
+            return plainInput.available() > 0;
+        } catch (IOException _) {
+            throw ConnectionException.ofLostConnection();
+        }
+    }
+
     /** For any thread. Nothing is read after Terminate, so hasInputEnded then stays false. */
     boolean hasReceivedTerminate() {
         return hasReceivedTerminate;

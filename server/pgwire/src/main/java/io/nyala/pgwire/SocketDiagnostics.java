@@ -99,6 +99,7 @@ final class SocketDiagnostics {
         return response.get(STATE_OFFSET) == TCP_LISTEN
                 ? TcpSendQueue.EMPTY
                 : TcpSendQueue.create(
+                        response.get(STATE_OFFSET),
                         Integer.toUnsignedLong(response.getInt(SEND_QUEUE_OFFSET)),
                         response.get(TIMER_KIND_OFFSET),
                         response.getInt(TIMER_MILLIS_OFFSET),

@@ -6,6 +6,7 @@ import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.format.OutputBuffer;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Gives a session its notices and the COPY subprotocol. */
 final class WireChannel implements ClientChannel {
@@ -89,24 +90,20 @@ final class WireChannel implements ClientChannel {
     @Override
     public void verifyConnection() {
         long startNanos = System.nanoTime();
-        writer.sendProbeBlocking();
-        Duration interval = SHORT_PROBE_INTERVAL;
-        TcpSendQueue queue = null;
-        TcpSendQueue earlierQueue;
-        do {
-            if (System.nanoTime() - startNanos > ACKNOWLEDGEMENT_TIMEOUT.toNanos()) {
-                throw createOvertakenError("does not acknowledge a probe");
-            }
-            sleepFor(interval);
-            interval = interval.plus(interval.dividedBy(4));
-            earlierQueue = queue;
-            queue = receiver.readSendQueue();
-        } while (!receiver.hasReceivedTerminate() && !queue.showsAnswer(earlierQueue));
-        probeClient(0, Duration.ZERO);
+        awaitAcknowledgement(receiver::hasReceivedTerminate);
         if (receiver.hasReceivedTerminate()) {
-            throw createOvertakenError("has sent Terminate");
+            throw createAbandonedError("has sent Terminate");
         }
         lastProbeStartNanos = startNanos;
+    }
+
+    @Override
+    public void verifyPendingClose() {
+        if (mayHaveDisconnected()
+                && (receiver.hasReceivedTerminate() || !receiver.readSendQueue().isEstablished())) {
+            awaitAcknowledgement(() -> false);
+            probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+        }
     }
 
     @Override
@@ -157,6 +154,24 @@ final class WireChannel implements ClientChannel {
         writer.writeEmptyMessage('c');
     }
 
+    private void awaitAcknowledgement(BooleanSupplier isStopRequested) {
+        long startNanos = System.nanoTime();
+        writer.sendProbeBlocking();
+        Duration interval = SHORT_PROBE_INTERVAL;
+        TcpSendQueue queue = null;
+        TcpSendQueue earlierQueue;
+        do {
+            if (System.nanoTime() - startNanos > ACKNOWLEDGEMENT_TIMEOUT.toNanos()) {
+                throw createAbandonedError("does not acknowledge a probe");
+            }
+            sleepFor(interval);
+            interval = interval.plus(interval.dividedBy(4));
+            earlierQueue = queue;
+            queue = receiver.readSendQueue();
+        } while (!isStopRequested.getAsBoolean() && !queue.showsAnswer(earlierQueue));
+        probeClient(0, Duration.ZERO);
+    }
+
     /** A relay may accept the probes although it has passed on its client's close, so the end of the input counts too. */
     private void probeClient(int intervalCount, Duration interval) {
         writer.sendProbeBlocking();
@@ -177,8 +192,9 @@ final class WireChannel implements ClientChannel {
         }
     }
 
-    private static ConnectionException createOvertakenError(String clientState) {
+    private static ConnectionException createAbandonedError(String clientState) {
         return new ConnectionException(
-                SqlState.CONNECTION_FAILURE, "other writes have overtaken the commit, and its client " + clientState);
+                SqlState.CONNECTION_FAILURE,
+                "other writes may have overtaken the commit, and its client " + clientState);
     }
 }

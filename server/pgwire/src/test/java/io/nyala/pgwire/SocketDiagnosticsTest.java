@@ -31,7 +31,9 @@ class SocketDiagnosticsTest {
             client.connect(new InetSocketAddress(address, listener.getLocalPort()));
             try (Socket server = listener.accept()) {
                 assumeTrue(SocketDiagnostics.findSendQueue(server).isPresent(), "the kernel lacks sock_diag");
-                assertThat(SocketDiagnostics.findSendQueue(server)).contains(TcpSendQueue.EMPTY);
+                assertThat(SocketDiagnostics.findSendQueue(server))
+                        .contains(new TcpSendQueue(true, 0, -1, 0))
+                        .contains(TcpSocketTable.SYSTEM.readSendQueue(server));
 
                 server.setSendBufferSize(1 << 20);
                 server.getOutputStream().write(new byte[100_000]);

@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class FileInspector {
     static final String REWRITE_HINT = "nyala load converts and rewrites such a file.";
 
-    /** The distance between the offsets -12:00 and +14:00. */
-
     /** @param keyValues the one nullable value of each partition key column that the file contains */
     record Inspection(
             long rowCount,

@@ -25,6 +25,9 @@ public interface ClientChannel {
     /** Throws unless the client's machine confirms that the connection is open. For any thread; it blocks until then. */
     default void verifyConnection() {}
 
+    /** If a close may have arrived, throws unless the client still reads its results, as one may after its Terminate. */
+    default void verifyPendingClose() {}
+
     /** Returns false if no close of the connection has arrived. Cheaper than verifyConnection. */
     default boolean mayHaveDisconnected() {
         return false;

@@ -37,6 +37,11 @@ final class MemberChannels extends InternalChannel {
     }
 
     @Override
+    public void verifyPendingClose() {
+        runConcurrently(ClientChannel::verifyPendingClose);
+    }
+
+    @Override
     public boolean mayHaveDisconnected() {
         AtomicBoolean result = new AtomicBoolean();
         runConcurrently(channel -> result.compareAndSet(false, channel.mayHaveDisconnected()));

@@ -22,6 +22,9 @@ public final class CommitClients {
     /** A short write of rows does not wait for a probe, and so assumes that its client stays this long. */
     private static final long ROW_WRITE_LEASE_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Any other commit starts without a check if its client was connected this recently. */
+    private static final long MAX_UNCHECKED_NANOS = Duration.ofMillis(100).toNanos();
+
     private final long sessionId = ThreadLocalRandom.current().nextLong();
     private final ClientChannel channel;
     private final Runnable cancellationCheck;
@@ -37,6 +40,16 @@ public final class CommitClients {
      * @param rewrittenTableIds also has the tables in which a row change has found no row, and so has no change
      */
     CommitClient createClient(List<Change> changes, Set<Integer> rewrittenTableIds, MetadataSnapshot snapshot) {
+        boolean writesOnlyRows = changes.stream()
+                .allMatch(change -> change instanceof Change.AddFiles
+                        || change instanceof Change.RecordImport
+                        || change instanceof Change.Deletion
+                        || change instanceof Change.OverwritePartitions);
+        // The catalog counts barriers only from the start of the commit, and an earlier write may have changed nothing.
+        if (System.nanoTime() - channel.getConnectedNanos()
+                >= (writesOnlyRows ? ROW_WRITE_LEASE_NANOS : MAX_UNCHECKED_NANOS)) {
+            channel.verifyPendingClose();
+        }
         channel.verifyAfterDelay();
         Set<Long> sharedKeys = new HashSet<>();
         Set<Long> exclusiveKeys = new HashSet<>();
@@ -94,11 +107,6 @@ public final class CommitClients {
                         Operation _ -> exclusiveKeys.add(getDefinitionKey(targetId));
             }
         }
-        boolean writesOnlyRows = changes.stream()
-                .allMatch(change -> change instanceof Change.AddFiles
-                        || change instanceof Change.RecordImport
-                        || change instanceof Change.Deletion
-                        || change instanceof Change.OverwritePartitions);
         // Such a commit removes only rows of its snapshot, which precedes a close that has not arrived yet.
         boolean hasLease = writesOnlyRows && (exclusiveKeys.isEmpty() || !channel.mayHaveDisconnected());
         return new CommitClient(

@@ -60,6 +60,7 @@ class SessionVisibilityTest {
     private Supplier<CommitResult> commitOutcome = () -> new CommitResult(9, false);
     private long requestNanos;
     private long overdueVersion;
+    private boolean hasClientClosed;
     private final ProtocolSession session = createSession();
 
     @AfterEach
@@ -170,6 +171,17 @@ class SessionVisibilityTest {
         assertThat(requestedVersions).last().isEqualTo(7L);
     }
 
+    /** A later DROP TABLE IF EXISTS of that client would have found nothing, and so have left the catalog no conflict. */
+    @Test
+    void delayedRequestOfAClosedClientIsNotCommitted() {
+        hasClientClosed = true;
+
+        assertThatThrownBy(() -> runScript("CREATE TABLE t (a int)", System.nanoTime() - 200_000_000))
+                .hasMessage("the client has closed");
+
+        assertThat(commits).isEmpty();
+    }
+
     /** The fake services cannot run a query, so the statements fail after they have taken their snapshot. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -277,7 +289,11 @@ class SessionVisibilityTest {
 
     /** Returns the first column of all results. */
     private List<Object> runScript(String sql) {
-        requestNanos = System.nanoTime();
+        return runScript(sql, System.nanoTime());
+    }
+
+    private List<Object> runScript(String sql, long sentNanos) {
+        requestNanos = sentNanos;
         List<Object> values = new ArrayList<>();
         try {
             for (Portal portal : session.openScript(sql)) {
@@ -325,6 +341,12 @@ class SessionVisibilityTest {
                 });
         ClientChannel channel = createFake(ClientChannel.class, (_, method, _) -> switch (method.getName()) {
             case "getRequestNanos", "getConnectedNanos" -> requestNanos;
+            case "verifyPendingClose" -> {
+                if (hasClientClosed) {
+                    throw new NyalaException(SqlState.CONNECTION_FAILURE, "the client has closed");
+                }
+                yield null;
+            }
             case "getProcessId" -> 1;
             case "getClientAddress" -> "";
             default -> null;
