@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,8 @@ public final class LocalCluster implements AutoCloseable {
         isNew = !Files.exists(root.resolve("cluster.json"));
         launcher = new ClusterLauncher(directory);
         spec = callUnchecked(() -> launcher.startCluster(options));
+        NodeLogKeeper.addLogDirectory(
+                Objects.requireNonNull(directory.getLogFile(getWorker(0)).getParent()));
     }
 
     /** Starts a cluster with one catalog replica in root, which is usually a TempDir. */
