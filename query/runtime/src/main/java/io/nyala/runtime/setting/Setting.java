@@ -61,7 +61,7 @@ public enum Setting {
             "load_label",
             "",
             TEXT,
-            "Labels writes. A repeated transaction commits nothing and sends a notice, and another one on the same table fails with 42710."),
+            "Labels writes. A repetition whose effect stands is skipped with a notice; another transaction on the same table fails with 42710."),
     PRODUCER_ID(
             "producer_id",
             "",
@@ -73,7 +73,7 @@ public enum Setting {
             ofInteger(-1, Long.MAX_VALUE),
             "The number of the producer's next transaction that writes. A number that has been committed is skipped with a notice. The commit resets it to -1, which means none."),
     STATEMENT_TIMEOUT("statement_timeout", "0", DURATION, "Cancels a statement that runs longer. 0 means no timeout."),
-    LOCK_TIMEOUT("lock_timeout", "0", DURATION, "How long DELETE, UPDATE and MERGE wait for a lock; 0 is no limit."),
+    LOCK_TIMEOUT("lock_timeout", "0", DURATION, "How long a write waits for a lock; 0 is no limit."),
     LOCK_RESERVATION_TIMEOUT(
             "lock_reservation_timeout",
             "1s",

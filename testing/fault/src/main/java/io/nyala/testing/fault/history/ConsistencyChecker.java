@@ -1,7 +1,6 @@
 package io.nyala.testing.fault.history;
 
 import io.nyala.testing.fault.history.Event.Call;
-import io.nyala.testing.fault.history.Event.Fault;
 import io.nyala.testing.fault.history.Event.Outcome;
 import io.nyala.testing.fault.history.Event.Read;
 import io.nyala.testing.fault.history.Event.RowGroup;
@@ -19,21 +18,16 @@ import java.util.stream.Stream;
 
 /** Checks the content of the reads and the kinds of errors: P1, P2, P3 and the safety half of P6. */
 final class ConsistencyChecker {
-    private static final long VISIBILITY_BOUND_MILLIS = 10_000;
     /** Lost connections, stopping or unreachable nodes, full disks, missing replicas and unknown outcomes. */
     private static final String FAULT_STATES = "08...|57P01|57P03|53100|XX001|40003";
 
     private record Observation(Read read, Probe probe, BitSet writeIds) {}
 
     private final History history;
-    private final List<Fault> faults;
     private final List<Violation> violations = new ArrayList<>();
 
     ConsistencyChecker(History history) {
         this.history = history;
-        this.faults = history.getEvents(Fault.class).stream()
-                .sorted(Comparator.comparingLong(Fault::startMillis))
-                .toList();
     }
 
     List<Violation> findViolations() {
@@ -211,25 +205,7 @@ final class ConsistencyChecker {
         if (write.call().session() == read.call().session() && write.call().startMillis() < readMillis) {
             return List.of("P3");
         }
-        boolean isDue = write.isSync()
-                ? acknowledgedMillis < readMillis
-                : history.hasFaultRecords()
-                        && measureConnectedMillis(read.call().coordinator(), acknowledgedMillis, readMillis)
-                                > VISIBILITY_BOUND_MILLIS;
-        return isDue ? List.of("P2") : List.of();
-    }
-
-    /** Returns how much of an interval was free of faults of the services and of the coordinator. */
-    private long measureConnectedMillis(String coordinator, long startMillis, long endMillis) {
-        long connectedMillis = 0;
-        long cursorMillis = startMillis;
-        for (Fault fault : History.findOverlappingFaults(faults, startMillis, endMillis)) {
-            if (fault.nodes().stream().anyMatch(name -> name.equals(coordinator) || !name.startsWith("worker"))) {
-                connectedMillis += Math.max(0, fault.startMillis() - cursorMillis);
-                cursorMillis = Math.max(cursorMillis, fault.endMillis());
-            }
-        }
-        return connectedMillis + Math.max(0, endMillis - cursorMillis);
+        return acknowledgedMillis < readMillis ? List.of("P2") : List.of();
     }
 
     /** The reads of one session are in the history in the order in which they ran. */

@@ -56,13 +56,12 @@ class HistoryTest {
     }
 
     @Test
-    void writeWithoutSyncMayBeInvisibleForTenSecondsOrWhileAServiceIsDown() {
+    void staleReadAfterAWriteWithoutSyncViolatesP2() {
         Write write = createWrite(1, false, Outcome.ACKNOWLEDGED);
-        Read lateRead = createRead(READER, 11_000, 5, "");
-        assertThat(findPromisesAfter(write, createRead(READER, 9000, 5, ""))).isEmpty();
-        assertThat(findPromisesAfter(write, lateRead)).containsExactly("P2");
-        assertThat(findPromisesAfter(write, lateRead, createFault("catalog", "catalog-1")))
-                .isEmpty();
+        Read staleRead = createRead(READER, 200, 5, "");
+        assertThat(findPromisesAfter(write, staleRead)).containsExactly("P2");
+        assertThat(findPromisesAfter(write, staleRead, createFault("catalog", "catalog-1")))
+                .containsExactly("P2");
     }
 
     @Test
