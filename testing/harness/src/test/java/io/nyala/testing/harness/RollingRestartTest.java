@@ -1,6 +1,7 @@
 package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
@@ -36,7 +37,7 @@ class RollingRestartTest {
     void failsNoStatementOnTheOtherCoordinators(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, WORKER_COUNT, 3, 256L << 20, Map.of())) {
-            restartAllNodes(cluster);
+            restartAllNodes(cluster, () -> {});
         }
     }
 
@@ -68,17 +69,24 @@ class RollingRestartTest {
         String output = new String(start.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(start.waitFor()).as(output).isZero();
         try (LocalCluster cluster = LocalCluster.start(directory, ports, WORKER_COUNT, 3, 256L << 20, Map.of())) {
-            restartAllNodes(cluster);
+            restartAllNodes(
+                    cluster,
+                    () -> assertThatThrownBy(() -> cluster.executeSql(
+                                    0, "ALTER TABLE events IMPORT FILES FROM 'none' (EXCLUDE_COLUMNS (id))"))
+                            .hasMessageContaining("excluding a column that the table has needs feature level"));
             cluster.awaitFeatureLevel();
             restartUnderLoad(cluster, "worker-1", 1);
         }
     }
 
-    private void restartAllNodes(LocalCluster cluster) throws SQLException, InterruptedException, ExecutionException {
+    /** @param checkAfterWorkers runs once the workers have restarted, and before any other node has */
+    private void restartAllNodes(LocalCluster cluster, Runnable checkAfterWorkers)
+            throws SQLException, InterruptedException, ExecutionException {
         cluster.executeSql(0, "CREATE TABLE events (id bigint, part bigint) PARTITIONED BY (part)");
         for (int index = 0; index < WORKER_COUNT; index++) {
             restartUnderLoad(cluster, cluster.getWorkerNames().get(index), (index + 1) % WORKER_COUNT);
         }
+        checkAfterWorkers.run();
         restartUnderLoad(cluster, LocalCluster.HEALTH, 0);
         for (String name : cluster.getCatalogNames()) {
             restartUnderLoad(cluster, name, 0);

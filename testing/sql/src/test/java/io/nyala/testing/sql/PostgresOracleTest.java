@@ -112,7 +112,8 @@ class PostgresOracleTest {
         try (LocalCluster tinyCluster =
                 startCluster(directory, Map.of("spill-limit", SPILL_LIMIT, "aggregation-divisor", "8192"))) {
             compareRandomQueries(tinyCluster, FIRST_SEED + AGGREGATION_SEED_OFFSET, QUERIES_PER_SCHEMA / 2);
-            // Shows that the setting takes effect. FrozenTableTest has the merge of a later instance into such a table.
+            runComparisons(tinyCluster, List.of(PostgresOracleTest::compareLateGroups));
+            // Shows that the setting takes effect.
             tinyCluster.executeSql(0, """
                     CREATE TABLE pages AS SELECT md5(i::text) AS url FROM generate_series(0, 119) i;
                     CREATE TABLE visits AS SELECT md5((i % 100)::text) AS url, i FROM generate_series(1, 1000) i""");
@@ -126,6 +127,38 @@ class PostgresOracleTest {
                         .contains("frozen tables");
             }
         }
+    }
+
+    /**
+     * Compares random aggregations in which a few groups arrive from a later pipeline, after about as many groups as freeze a table.
+     * DifferentialRun has none: a later instance with more than one group partitions the tables.
+     */
+    private static List<String> compareLateGroups(Connection nyalaConnection, Connection postgresConnection)
+            throws Exception {
+        Random random = new Random(FIRST_SEED + AGGREGATION_SEED_OFFSET);
+        List<String> inputs = List.of(
+                "SELECT late.k FROM (%s) early RIGHT JOIN (%s) late ON late.k = early.k",
+                "SELECT early.k FROM (%s) early FULL JOIN (%s) late ON late.k = early.k",
+                "SELECT k FROM (%s) early UNION ALL (SELECT k FROM (%s) late ORDER BY i DESC LIMIT 1)");
+        List<String> aggregations = List.of(
+                "SELECT DISTINCT k FROM (%s) s",
+                "SELECT count(DISTINCT k) FROM (%s) s", "SELECT k, count(*), max(k) FROM (%s) s GROUP BY k");
+        List<String> statements = new ArrayList<>();
+        for (int index = 0; index < QUERIES_PER_SCHEMA / 4; index++) {
+            int groupCount = random.nextInt(20, 80);
+            String keys = "SELECT i, " + (random.nextBoolean() ? "md5((i %% %d)::text)" : "i %% %d * 1000003")
+                    + " AS k FROM generate_series(0, %d) i";
+            int lateCount = groupCount + random.nextInt(3);
+            String input = inputs.get(random.nextInt(inputs.size()))
+                    .formatted(
+                            keys.formatted(groupCount, groupCount * random.nextInt(1, 9) - 1),
+                            keys.formatted(lateCount, lateCount - 1));
+            statements.add(aggregations.get(random.nextInt(aggregations.size())).formatted(input));
+        }
+        List<String> failures = compareStatements(nyalaConnection, postgresConnection, statements);
+        LocalCluster.executeSql(nyalaConnection, "SET instances_per_node = 1");
+        failures.addAll(compareStatements(nyalaConnection, postgresConnection, statements));
+        return failures;
     }
 
     private static void compareRandomQueries(LocalCluster nyala, long firstSeed, int queryCount) throws Exception {
