@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ViewPrinter {
     private static final String NO_EQUIVALENT_TEXT =
-            "a literal has several types or is in a function of release 0.5, or the table of a whole row has changed";
+            "a literal has several types or another value in a function of release 0.5, or the table of a whole row has changed";
 
     private final AnalysisContext context;
     private final Predicate<Relation> isVisible;
@@ -121,8 +121,9 @@ public final class ViewPrinter {
         String result = editor.editText(aliasesRows ? Style.MIXED : Style.WRAPPED, true);
         boolean canListFields = sourceMap.records.stream()
                 .filter(use -> use.isChanged() && !use.isOwnRow())
-                .allMatch(
-                        use -> use.syntax().fieldName() != null || use.syntax().row() instanceof ColumnReference);
+                .allMatch(use -> use.syntax().fieldName() != null
+                        || use.syntax().row() instanceof ColumnReference
+                        || sourceMap.findRowFunction(use).isPresent());
         return canListFields && hasValues(result, expected) ? result : null;
     }
 

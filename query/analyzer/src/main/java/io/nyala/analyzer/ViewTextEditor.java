@@ -4,6 +4,7 @@ import static io.nyala.function.text.SqlQuoting.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.expression.ColumnNames;
 import io.nyala.analyzer.scope.ColumnOrigin;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.SourceMap;
@@ -22,6 +23,7 @@ import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
 import io.nyala.parser.ast.TableReference.Alias;
+import io.nyala.parser.ast.TableReference.FunctionTable;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -243,7 +245,12 @@ final class ViewTextEditor {
         boolean isRenamed = use.itemFields().keySet().stream()
                 .anyMatch(name -> (fieldName == null || fieldName.equals(name)) && !name.equals(names.get(name)));
         boolean dependsOnRow = use.itemFields().isEmpty() || fieldName == null;
-        if (isRenamed || (dependsOnRow && use.isChanged() && (style != Style.WRAPPED || !use.isOwnRow()))) {
+        FunctionTable function = sourceMap.findRowFunction(use).orElse(null);
+        if (function != null) {
+            if (use.isChanged() && !use.isOwnRow() && style.keepsNames()) {
+                wrapRowFunction(function, names);
+            }
+        } else if (isRenamed || (dependsOnRow && use.isChanged() && (style != Style.WRAPPED || !use.isOwnRow()))) {
             editFieldAccess(use.syntax(), names);
         }
     }
@@ -263,9 +270,7 @@ final class ViewTextEditor {
             });
             return;
         }
-        List<String> items = names.entrySet().stream()
-                .map(entry -> quoteIdentifier(entry.getValue()) + " AS " + quoteIdentifier(entry.getKey()))
-                .toList();
+        List<String> items = listFieldItems(names);
         if (access.row() instanceof ColumnReference row) {
             String prefix =
                     row.parts().stream().map(SqlQuoting::quoteIdentifier).collect(Collectors.joining(".", ", (", ")."));
@@ -273,6 +278,39 @@ final class ViewTextEditor {
         } else if (tokens.get(dotIndex).syntax().equals(".")) {
             expansionsByDotIndex.put(dotIndex, items);
         }
+    }
+
+    private static List<String> listFieldItems(Map<String, String> currentNames) {
+        return currentNames.entrySet().stream()
+                .map(entry -> quoteIdentifier(entry.getValue()) + " AS " + quoteIdentifier(entry.getKey()))
+                .toList();
+    }
+
+    /** Replaces function by a subquery with the fields that the text knows. */
+    private void wrapRowFunction(FunctionTable function, Map<String, String> currentNames) {
+        SqlExpression call = function.calls().getFirst();
+        int firstIndex = getTokenIndex(call.position());
+        int lastIndex = firstIndex;
+        for (int depth = 0; depth > 0 || !tokens.get(lastIndex).syntax().equals(")"); ) {
+            String syntax = tokens.get(++lastIndex).syntax();
+            depth += syntax.equals("(") ? 1 : syntax.equals(")") ? -1 : 0;
+        }
+        int startIndex = tokens.get(firstIndex).startIndex();
+        editsByStartIndex.put(
+                startIndex,
+                new Edit(
+                        startIndex,
+                        "%s(SELECT %s%s FROM "
+                                .formatted(
+                                        tokens.get(firstIndex - 1).syntax().equals("lateral") ? "" : "LATERAL ",
+                                        String.join(", ", listFieldItems(currentNames)),
+                                        function.hasOrdinality() ? ", ordinality" : "")));
+        int endIndex =
+                tokens.get(lastIndex + (function.hasOrdinality() ? 2 : 0)).endIndex();
+        String alias = function.alias() == null
+                ? " AS " + quoteIdentifier(ColumnNames.deriveName(call, Expression.Literal.TRUE))
+                : "";
+        editsByStartIndex.put(endIndex, new Edit(endIndex, ")" + alias));
     }
 
     private void wrapRelation(NamedRelation syntax, String qualifiedName, List<Field> fields) {

@@ -14,6 +14,7 @@ import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.Scope;
+import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.common.SqlState;
 import io.nyala.function.FunctionKind;
 import io.nyala.function.expression.Expression;
@@ -48,7 +49,11 @@ final class FunctionTableAnalyzer {
         boolean hasRecord = plan.getColumns().stream().anyMatch(column -> isExpanded(column, expandsStructs));
         if (hasRecord && !scope.views().isEmpty() && !scope.views().getLast().expandsFunctionRows()) {
             hasRecord = false;
-            Optional.ofNullable(scope.findSourceMap()).ifPresent(sourceMap -> sourceMap.usesFormerSyntax = true);
+            Optional.ofNullable(scope.findSourceMap()).ifPresent(map -> map.usesFormerSyntax = true);
+        }
+        SourceMap sourceMap = scope.findSourceMap();
+        if (sourceMap != null && hasRecord && plan.getColumns().size() == (table.hasOrdinality() ? 2 : 1)) {
+            sourceMap.rowFunctions.add(table);
         }
         Column onlyOutput = plan.getColumns().size() == 1 ? plan.getColumns().getFirst() : null;
         plan = hasRecord ? expandRecords(scope, plan, expandsStructs, firstCall) : plan;

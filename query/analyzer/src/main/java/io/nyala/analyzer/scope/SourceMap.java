@@ -10,6 +10,7 @@ import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.parser.ast.SqlExpression.FieldAccess;
 import io.nyala.parser.ast.SqlExpression.Star;
+import io.nyala.parser.ast.TableReference.FunctionTable;
 import io.nyala.parser.ast.TableReference.NamedRelation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** What each name and string literal in the text of one view resolved to. ViewPrinter edits the text from it. */
@@ -59,6 +61,10 @@ public final class SourceMap {
     public final Set<List<Field>> wholeRows = Collections.newSetFromMap(new IdentityHashMap<>());
 
     public final List<RecordUse> records = new ArrayList<>();
+
+    /** The items of FROM that consist of one call, which returns only a row. */
+    public final List<FunctionTable> rowFunctions = new ArrayList<>();
+
     public final List<FunctionUse> functions = new ArrayList<>();
 
     /** The asterisks that stand for a whole row, as in to_json(t.*). */
@@ -113,6 +119,13 @@ public final class SourceMap {
             itemFieldsByName.put(knownFields.get(index).name(), itemFields.get(index));
         }
         records.add(new RecordUse(access, currentNames, itemFieldsByName, isChanged, isOwnRow));
+    }
+
+    /** Returns the item of rowFunctions whose columns are the fields of use, if there is one. */
+    public Optional<FunctionTable> findRowFunction(RecordUse use) {
+        return rowFunctions.stream()
+                .filter(table -> table.calls().getFirst().equals(use.syntax.row()))
+                .findFirst();
     }
 
     public void recordStar(Star star, List<Field> fields, Namespace namespace) {

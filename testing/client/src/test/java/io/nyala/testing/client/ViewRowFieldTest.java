@@ -41,6 +41,10 @@ class ViewRowFieldTest extends ClientTestBase {
                 "SELECT (r).kg FROM (SELECT NULL AS r UNION ALL TABLE parcel_rows) s",
                 "SELECT (r.parcels).kg, p.grams FROM parcel_rows r, parcels p",
                 "SELECT grams AS second, u.* FROM unnest((SELECT array_agg(parcels) FROM parcels)) WITH ORDINALITY u (first)",
+                "SELECT u.* FROM parcel_rows, unnest(ARRAY[parcels]) u",
+                "SELECT unnest.kg, grams, to_json(unnest) AS whole FROM unnest((SELECT array_agg(parcels) FROM parcel_rows))",
+                "SELECT * FROM (SELECT 1 AS added) s LEFT JOIN LATERAL unnest(ARRAY(TABLE parcel_rows)) WITH ORDINALITY u (first) ON true",
+                "SELECT c.*, p.kg AS last FROM parcel_rows r, coalesce(r.parcels) c, parcels p",
                 "SELECT (p).kg FROM (SELECT p, s FROM parcels p, staging s) pair",
                 "SELECT (s).kg FROM (SELECT s, p FROM parcels p, staging s) pair",
                 "SELECT (s).kg FROM (SELECT 5 AS grams, 6 AS kg, 0 AS added) s, parcels WHERE to_json(parcels) IS NOT NULL",
@@ -80,7 +84,7 @@ class ViewRowFieldTest extends ClientTestBase {
     @Test
     void definitionThatCannotListTheFieldsOfAnotherViewDoesNotRestore() throws SQLException {
         execute(
-                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, unnest(ARRAY[parcels]) u",
+                "CREATE VIEW v AS SELECT ((array_agg(parcels))[1]).* FROM parcel_rows",
                 "ALTER TABLE parcels ADD COLUMN added int");
 
         assertThat(query("TABLE v")).containsExactly("2|2000");
@@ -92,7 +96,7 @@ class ViewRowFieldTest extends ClientTestBase {
     @KnownBug(id = "load-43", failure = "the restore")
     void definitionThatListsTheFieldsOfAnotherViewRestores() throws SQLException {
         execute(
-                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, unnest(ARRAY[parcels]) u",
+                "CREATE VIEW v AS SELECT ((array_agg(parcels))[1]).* FROM parcel_rows",
                 "ALTER TABLE parcels ADD COLUMN added int");
         String definition = query("SELECT pg_get_viewdef('v')").getFirst();
 
