@@ -42,7 +42,7 @@ public final class PermitServer {
     /** Registers its message handlers with transport. measuredBytes returns the worker's memory that cannot be spilled. */
     public PermitServer(RpcTransport transport, long capacityBytes, int threadCount, LongSupplier measuredBytes) {
         this.transport = transport;
-        queue = new PermitQueue(capacityBytes, threadCount, transport.getControlLoop()::getNanos, measuredBytes);
+        queue = new PermitQueue(capacityBytes, threadCount, transport.getControlLoop(), measuredBytes);
         transport.registerHandler(ACQUIRE, this::receiveAcquire);
         transport.registerHandler(
                 RELEASE,
