@@ -35,3 +35,9 @@ A model tester proposed to end the wait when the round's read of the catalog and
 It was built as one more condition in `FenceRound`, and run in the simulation. Run A then read, but three of the four cases of `PauseSimulationTest` read a version without an acknowledged row.
 
 One of them is new, and has no partition when the worker resumes: it is replaced during its pause, a write follows, and the catalog and the other worker then crash. Their connections fail exactly as in run A, so telling a refused connection from a silent one does not help either. The change was undone.
+
+## Why the last option was not built
+
+A pause shorter than P could be ignored if `--powered-off` took effect only T > P after the command, without a report from the worker. The worker would then have run behind a partition after its declaration, which the fault budget excepts.
+The silence before the command cannot count, since a partition may have ended during the pause. So every such recovery would stop writes for T longer, and a pause of P would still stop reads.
+It moves the limit of 3 s and removes nothing. For any pause that an override can fit into, the last case of `PauseSimulationTest` and run A look the same to the worker, so no rule reads in one and not in the other.

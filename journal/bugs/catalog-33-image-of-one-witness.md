@@ -50,3 +50,14 @@ If the only replica and the only witness both find a later one, the leader waits
 **What remains.** Images of whole disks, copies over an existing directory that keep its files' inodes, file systems without creation times, and copies of directories that release 0.5 wrote.
 
 **Test.** Two cases of `SingleWitnessSimulationTest`, and `DirectoryOriginTest`. `KnownRecoveryBugsTest` still has the image.
+
+## Fourth attempt: copies over the existing directories
+
+The mark never changed, so `rsync` skipped it and `cp` wrote equal bytes into it. The replica and each worker now create it anew at every change of the witnesses. A copy from before the growth then has an older time than the file that it overwrites or replaces, and counts as a copy.
+The change time of the mark was rejected as evidence, since a container's recursive `chown` sets it at an ordinary restart.
+
+**What remains.** Images of whole disks, file systems without creation times, and copies that release 0.5 wrote. Those have no mark, exactly like the directories of an upgrade, which must start.
+
+**Test.** `DiskRulesTest.growthRenewsTheOriginMarksOfTheReplicaAndTheWitness` failed before the fix.
+
+**Cost.** One small file is replaced per node and change of the witnesses.

@@ -43,3 +43,15 @@ leaves `--bootstrap` in a script against the instructions is also the one who wo
 
 A model tester proposed a setting with the number of workers that a first start must hear. It was not built. Without a value it changes nothing, and no default is right, since a new cluster may have one worker.
 It would protect only an operator who has set it and has still left `--bootstrap` in a unit, against the instruction on the same page. Runs A and B above stay equal for everyone else.
+
+## Third fix: the count, built
+
+The count does help the likeliest operator, who copies the lines of the deployment guide and forgets to remove them: the count is then among those lines. `bootstrap-workers` is now a setting, and part of that snippet.
+A state without witnesses is served only once that many workers have reported. One of them that has metadata makes the leader adopt its history, so a second cluster needs that many empty workers.
+
+**What cannot be fixed.** With the default of 1, the reported run stays. An operator who deletes the directories of a cluster and starts one replica and one worker with `--bootstrap` must get a new cluster, as in release 0.5.
+That run has the same disks, settings and messages. A record of the first start outside the data directory, such as in `/run`, would refuse it too. The original script sets no count, and still shows the defect.
+
+**Test.** `FirstStartSimulationTest.repeatedFirstStartWaitsForTheConfiguredNumberOfWorkers`. It is the expected failure of `KnownRecoveryBugsTest` with the setting.
+
+**Cost.** None by default. With the setting, a new cluster does not serve while one of its machines is missing, and says so.

@@ -35,3 +35,26 @@ The states are the same as in a run in which that commit was read or acknowledge
 **Test.** `LostEpochSimulationTest` and `HistoriesTest`. All their cases failed before the fix, except the one that checks that a removal survives once the witnesses have it. `KnownRecoveryBugsTest` has the two remaining cases. There is no original script.
 
 **Cost.** One more log entry per change of a lifecycle under such a leader, and an optional field of the cluster, which earlier releases retain and ignore.
+
+## Second fix: the witnesses decide
+
+The two states alone do not separate the runs, but the witnesses' answers do. If a state has superseded the leader's last commits with evidence, and the workers satisfy the recovery rule for it while all replicas count as silent, those commits were never acknowledged or read.
+That is the proof by which the fence serves reads without the catalog. A witness that has the leader's commits counts as silent, so this cannot supersede a commit that a query has seen, which was the objection to the first option above.
+
+| Case | Now |
+|---|---|
+| The old disks have a commit and a lost epoch | The leader archives its state and adopts that of the witnesses, where it waited |
+| The old disks have a commit, and the witnesses an epoch without commits that has ended it | The leader prefers the witnesses' state. It used to bring its commit back and abandon their epoch, which halted a worker with a commit of that epoch |
+
+A restore and `nyala recover --without` keep the earlier choice, since their commits may have been acknowledged.
+
+**What is left.** Witnesses that cannot satisfy the rule alone, as after a restart of all of up to four. Two old disks among them are within the fault budget, so their answers do not show that the leader's commit was unacknowledged.
+Counting the replicas as empty there would lose that commit in such a run.
+
+**Test.** Both former expected failures are now in `LostEpochSimulationTest`, the second also with five restarted witnesses. `KnownRecoveryBugsTest` has the second with three restarted witnesses.
+
+**What failed.** The first version preferred the witnesses' state also after the leader had adopted the superseded commit from a worker, so it alternated between the two and never served. 4,000 random schedules and those of the overrides passed with it.
+`RecoverySimulationTest.plantedDefectIsFound` showed it, and `leaderAdoptsASupersededCommitOfAWorkerOnlyOnce` then failed with all rules on. The preference now applies only if no worker that has answered has the commit.
+If one has, the leader keeps it as before, and another worker with a commit of the abandoned epoch still halts. The final version passed 800 schedules.
+
+**Cost.** In the second case the catalog now leaves an archive and an alert.

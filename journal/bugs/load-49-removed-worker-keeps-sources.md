@@ -13,3 +13,10 @@
 **Test.** `ImportMembershipTest.removedWorkerReturnsTheSourcesInItsOwnDirectory`, an expected failure before the fix. `removalOfAStoppedWorkerReturnsTheSourcesInItsOwnDirectory` is expected to fail.
 
 **Cost.** The removal aborts a `MOVE` that might have committed later.
+
+## Why no fix exists for a stopped worker
+
+The worker stops before the outcome is known, and no process can reach its directory afterwards. So the directory is the same whether the transaction commits or not, while the sources must be gone in one case and present in the other.
+Leaving them in place until the commit would expose the inodes of committed replicas to their writers, and import them twice. Refusing the removal would keep a lost machine in the cluster for good.
+
+Starting the removed worker once more returns the sources, before it exits. The expected failure now also checks that.

@@ -14,7 +14,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +38,7 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     private static final String VOID_INFIX = ".void-";
 
     private final boolean isBootstrap;
+    private final int minWorkerCount;
 
     /** Appended to a token's name, it names the file that voids this token for this replica's group, and for no other cluster. */
     private final String voidSuffix;
@@ -52,10 +52,13 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
 
     private volatile @Nullable Thread watcher;
 
-    private FirstStartToken(List<NodeAddress> replicaAddresses, boolean isBootstrap) {
+    private FirstStartToken(CatalogConfig config, boolean isBootstrap) {
+        minWorkerCount = config.firstStartWorkerCount();
         this.isBootstrap = isBootstrap;
-        String group =
-                replicaAddresses.stream().map(NodeAddress::toString).sorted().collect(Collectors.joining(","));
+        String group = config.replicaAddresses().stream()
+                .map(NodeAddress::toString)
+                .sorted()
+                .collect(Collectors.joining(","));
         voidSuffix = VOID_INFIX + UUID.nameUUIDFromBytes(group.getBytes(StandardCharsets.UTF_8));
     }
 
@@ -67,7 +70,7 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     }
 
     static FirstStartToken start(CatalogConfig config, boolean isBootstrap, Executor controlLoop) throws IOException {
-        FirstStartToken permit = new FirstStartToken(config.replicaAddresses(), isBootstrap);
+        FirstStartToken permit = new FirstStartToken(config, isBootstrap);
         Path referenceFile = config.dataDirectory().resolve(REFERENCE_FILE_NAME);
         Path token = PathFile.readPath(referenceFile).orElse(null);
         if (token != null) {
@@ -85,6 +88,11 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     @Override
     public boolean isGranted() {
         return (isBootstrap || (hasToken && isTokenOfThisBoot)) && revocationRequest.getCount() > 0;
+    }
+
+    @Override
+    public int getMinWorkerCount() {
+        return minWorkerCount;
     }
 
     @Override

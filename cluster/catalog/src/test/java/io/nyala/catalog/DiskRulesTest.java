@@ -8,6 +8,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.store.StateArchive;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -88,6 +89,22 @@ class DiskRulesTest {
             cluster.startWorker(0);
 
             assertThat(TestTables.countFiles(cluster.getWorker(0), tableId)).isEqualTo(WRITE_COUNT);
+        }
+    }
+
+    /** A tool that copies only changed files, such as rsync, must replace the marks too, or DirectoryOrigin detects no copy. */
+    @Test
+    void growthRenewsTheOriginMarksOfTheReplicaAndTheWitness() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1).startAll(1)) {
+            TestTables.createTable(cluster.getWorker(0), "shipments", true);
+            List<File> marks = List.of(
+                    cluster.getCatalogDirectory(0).resolve("origin").toFile(),
+                    cluster.getWorkerDirectory(0).resolve("origin").toFile());
+            long growthMillis = System.currentTimeMillis();
+
+            cluster.startWorker(1);
+
+            TestCluster.waitUntil(() -> marks.stream().allMatch(mark -> mark.lastModified() > growthMillis));
         }
     }
 

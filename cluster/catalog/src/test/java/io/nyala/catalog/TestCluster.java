@@ -143,7 +143,8 @@ final class TestCluster implements AutoCloseable {
                 deletionGracePeriod,
                 Duration.ofHours(1),
                 snapshotEntryCount,
-                snapshotApplyTime);
+                snapshotApplyTime,
+                1);
         catalogs.put(index, CatalogServer.start(config, startTransport("catalog-" + index), isBootstrap));
     }
 

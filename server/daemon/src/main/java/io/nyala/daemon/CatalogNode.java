@@ -54,7 +54,8 @@ final class CatalogNode implements Node {
                 settings.getValue(DaemonSetting.DELETION_GRACE_PERIOD),
                 settings.getValue(DaemonSetting.WRITE_TIMEOUT),
                 defaults.snapshotEntryCount(),
-                defaults.snapshotApplyTime());
+                defaults.snapshotApplyTime(),
+                settings.getValue(DaemonSetting.BOOTSTRAP_WORKERS));
         server = context.addResource(CatalogServer.start(config, transport, isBootstrap));
         context.addResource(RestorePin.startRelease(dataDirectory, server::isRestoreComplete));
     }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param writeTimeout how long a write may stay open before the catalog aborts it
  * @param snapshotEntryCount the number of log entries after which a snapshot is taken and the log compacted
  * @param snapshotApplyTime the time spent applying entries after which a replica writes a snapshot
+ * @param firstStartWorkerCount the number of workers that must report before a state without witnesses is served
  */
 public record CatalogConfig(
         Path dataDirectory,
@@ -18,8 +19,16 @@ public record CatalogConfig(
         Duration deletionGracePeriod,
         Duration writeTimeout,
         int snapshotEntryCount,
-        Duration snapshotApplyTime) {
+        Duration snapshotApplyTime,
+        int firstStartWorkerCount) {
     public CatalogConfig(Path dataDirectory, List<NodeAddress> replicaAddresses) {
-        this(dataDirectory, replicaAddresses, Duration.ofHours(2), Duration.ofHours(24), 16_384, Duration.ofSeconds(2));
+        this(
+                dataDirectory,
+                replicaAddresses,
+                Duration.ofHours(2),
+                Duration.ofHours(24),
+                16_384,
+                Duration.ofSeconds(2),
+                1);
     }
 }

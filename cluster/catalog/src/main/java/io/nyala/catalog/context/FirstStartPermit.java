@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 public interface FirstStartPermit {
     boolean isGranted();
 
+    /** Returns how many workers must report to a first start. If the cluster has served, one of them may show that. */
+    int getMinWorkerCount();
+
     /** Call once the log names witnesses. Completes on the control loop, or at once, when no later start can use the permit. */
     CompletableFuture<Void> revokePermit();
 }

@@ -361,7 +361,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                         isCopy = false;
                     }
                 }
-                witnessFile.saveNames(store.getState().getWitnessNames());
+                if (witnessFile.saveNames(store.getState().getWitnessNames()) && !isCopy) {
+                    // An earlier copy that overwrites this directory then differs in its mark.
+                    DirectoryOrigin.markOriginal(config.dataDirectory());
+                }
                 delay = current.getVotingGuard().isCaughtUp() ? POLL_INTERVAL : RECOVERY_POLL_INTERVAL;
             } catch (IOException | RuntimeException e) {
                 recordFailure(e.toString());

@@ -29,11 +29,13 @@ final class WitnessFile {
         return names;
     }
 
-    void saveNames(List<String> newNames) throws IOException {
-        if (!newNames.isEmpty() && (!hasChecksum || !newNames.equals(names))) {
+    boolean saveNames(List<String> newNames) throws IOException {
+        boolean isChanged = !newNames.isEmpty() && (!hasChecksum || !newNames.equals(names));
+        if (isChanged) {
             names = newNames;
             hasChecksum = true;
             FORMAT.writeBody(file, String.join("\n", newNames) + "\n");
         }
+        return isChanged;
     }
 }

@@ -13,7 +13,8 @@ import java.util.Set;
 /**
  * Decides whether a leader may serve a state without witnesses, which satisfies the RecoveryRule without any worker. Its disk
  * may be a copy from before the first start of a cluster that has run since, so the leader needs the FirstStartPermit. Since an
- * operator may have left the setting bootstrap on, it also waits for every worker that the health service lists. No I/O.
+ * operator may have left the setting bootstrap on, it also waits for every worker that the health service lists,
+ * and for as many as the permit names. No I/O.
  */
 final class FirstStart {
     static final String PERMIT_DESCRIPTION =
@@ -31,10 +32,18 @@ final class FirstStart {
     }
 
     /** Returns why the leader must wait, given at least one report. */
-    static Optional<RecoveryStatus> findWait(Map<String, WorkerReport> reports, Set<String> abandonedNames) {
+    static Optional<RecoveryStatus> findWait(
+            Map<String, WorkerReport> reports, Set<String> abandonedNames, int minWorkerCount) {
         List<String> awaitedNames = ListedWorkers.findSilentWorkers(reports, abandonedNames);
         if (!awaitedNames.isEmpty()) {
             return Optional.of(RecoveryMessages.createStatus(awaitedNames, List.of()));
+        }
+        if (reports.size() < minWorkerCount) {
+            return Optional.of(RecoveryStatus.newBuilder()
+                    .setReason(
+                            "a new cluster waits for %d workers, by the setting bootstrap-workers, and only %d have reported"
+                                    .formatted(minWorkerCount, reports.size()))
+                    .build());
         }
         return reports.values().stream().allMatch(WorkerReport::getUnregistered)
                 ? Optional.of(RecoveryStatus.newBuilder()

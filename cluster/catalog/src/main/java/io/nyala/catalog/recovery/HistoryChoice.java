@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -41,7 +42,41 @@ record HistoryChoice(
         Set<FenceRule> rules) {
     /** Returns the state to serve from, or empty if the leader must wait. */
     Optional<MetadataState> chooseState() {
-        return chooseState(RecoveryState.SILENT).or(() -> chooseState(RecoveryState.EMPTY));
+        // Bringing superseded commits back would abandon the epoch that has superseded them, and halt a worker with one
+        // of its commits.
+        return findWitnessedSuccessor(state ->
+                        Histories.supersedesState(state, knownStates.getFirst()) && !doesAnyWorkerHaveOwnCommits())
+                .or(() -> chooseState(RecoveryState.SILENT))
+                .or(() -> chooseState(RecoveryState.EMPTY))
+                .or(() -> findWitnessedSuccessor(_ -> true));
+    }
+
+    /**
+     * Returns a state that has superseded the leader's last commits, and for which the workers satisfy the RecoveryRule without any
+     * replica, as at the fence. Those commits were then never acknowledged or read, whatever epochs have followed them.
+     */
+    private Optional<MetadataState> findWitnessedSuccessor(Predicate<MetadataState> filter) {
+        // The replicas of a restore are EMPTY, and the commits of a backup were acknowledged.
+        if (!abandonedNames.isEmpty() || !replicaStates.containsValue(RecoveryState.RESTARTED)) {
+            return Optional.empty();
+        }
+        return findContainingState(knownStates.stream()
+                .filter(state -> Histories.supersedesWithEvidence(state, knownStates.getFirst()))
+                .filter(filter)
+                .filter(state -> !state.getWitnessNames().isEmpty()
+                        && findAwaitedNodes(state, RecoveryState.SILENT, RecoveryState.SILENT)
+                                .isEmpty())
+                .sorted(Comparator.comparing(MetadataState::getPosition, Histories.ORDER.reversed()))
+                .toList());
+    }
+
+    /** Whether a worker has all commits of the leader. If the leader gave them up, it would adopt them from that worker again. */
+    private boolean doesAnyWorkerHaveOwnCommits() {
+        MetadataState ownState = knownStates.getFirst();
+        return knownStates.stream().skip(1).anyMatch(state -> Histories.containsCommits(state, ownState))
+                || reports.values().stream()
+                        .anyMatch(report -> isContained(report, List.of(ownState))
+                                && report.getApplied().getVersion() >= Histories.getLastCommitVersion(ownState));
     }
 
     /** @param supersededState what a node with superseded commits counts as */
@@ -52,6 +87,11 @@ record HistoryChoice(
                                 .isEmpty()
                         || !rules.contains(FenceRule.LEADER_WAITS_FOR_EVIDENCE))
                 .toList();
+        return findContainingState(verifiedStates);
+    }
+
+    /** Returns the first of verifiedStates that has the commits of all others. */
+    private Optional<MetadataState> findContainingState(List<MetadataState> verifiedStates) {
         return verifiedStates.stream()
                 .filter(state -> verifiedStates.stream().allMatch(other -> keepsCommits(state, other)))
                 .findFirst();

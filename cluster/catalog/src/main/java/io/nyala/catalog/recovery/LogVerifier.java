@@ -133,7 +133,10 @@ public final class LogVerifier {
             return;
         }
         Optional<RecoveryStatus> listedWorkerWait = chosen.getWitnessNames().isEmpty()
-                ? FirstStart.findWait(reports, workers.getAbandonedNames())
+                ? FirstStart.findWait(
+                        reports,
+                        workers.getAbandonedNames(),
+                        runtime.firstStartPermit().getMinWorkerCount())
                 : ListedWorkers.findSmallClusterWait(
                                 chosen, runtime.log().getReplicaStates(), reports, workers.getAbandonedNames())
                         .or(() ->

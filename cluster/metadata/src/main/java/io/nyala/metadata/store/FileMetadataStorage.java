@@ -130,6 +130,11 @@ public final class FileMetadataStorage implements MetadataStorage {
     @Override
     public void appendVersions(List<MetadataEditor.Result> versions) throws IOException {
         List<Delta> deltas = versions.stream().map(MetadataEditor.Result::delta).toList();
+        long witnessVersion = versions.getLast().state().getWitnesses().sinceVersion();
+        if (!isCopy && witnessVersion >= versions.getFirst().state().getVersion()) {
+            // An earlier copy that overwrites this directory then differs in its mark.
+            markOriginal();
+        }
         if (log == null) {
             log = new DeltaLogFile(directory.resolve("log-" + ++logNumber));
         }

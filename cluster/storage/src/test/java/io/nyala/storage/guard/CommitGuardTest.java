@@ -284,6 +284,24 @@ class CommitGuardTest {
         assertThat(workers.getState().getWorkerLifecycle("a")).isEqualTo(WorkerLifecycle.REMOVED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRemovalOfTwoHoldersInOneCommitVerifiesTheChecksumOnTheThird(boolean areStopped) {
+        NewFile file = workers.storeFile(beginWrite(), "a", "b", "c");
+        commitFile(file);
+        workers.corruptFile(file.fileId(), "c");
+
+        if (areStopped) {
+            List.of("a", "b").forEach(workers::killWorker);
+            assertThatThrownBy(() -> removeWorkers("a", "b")).hasMessageContaining("may have the only replica");
+        } else {
+            removeWorkers("a", "b");
+            FileIdentity identity = new FileIdentity(file.fileId(), file.sizeBytes(), file.checksum());
+            assertThat(workers.getWorker("c").replicas().hasIntactCopy(identity, _ -> {}))
+                    .isTrue();
+        }
+    }
+
     /** The catalog's leader may still hear that coordinator, or never have heard it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -15,14 +15,20 @@ import java.nio.file.Path;
 import java.time.temporal.ChronoUnit;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** The commands that back up and restore a cluster. */
 @Command(name = "backup", description = "Backs up and restores a cluster: its metadata and its data files.")
 public final class BackupCommand {
+    @Spec
+    private @Nullable CommandSpec command;
+
     @Command(
             name = "create",
             description =
@@ -60,12 +66,16 @@ public final class BackupCommand {
         new BackupWriter(settings, BackupDirectory.createDirectory(root)).writeBackup(verifiesExistingFiles, keptCount);
     }
 
-    @Command(name = "list", description = "Lists the complete backups in a directory.")
+    @Command(
+            name = "list",
+            description =
+                    "Lists the backups in a directory, and warns of those with missing files or a failed verification.")
     int listBackups(@Parameters(paramLabel = "BACKUP_DIRECTORY") Path root) throws IOException {
         BackupDirectory directory = BackupDirectory.openDirectory(root);
         String format = "%-7s %-21s %-17s %-7s %-10s %-14s %s%n";
         System.out.printf(format, "NUMBER", "COMPLETED", "METADATA VERSION", "TABLES", "FILES", "BYTES", "CLUSTER");
         int exitStatus = 0;
+        BackupVerifier verifier = new BackupVerifier(directory, MetadataState.INITIAL, false);
         for (int number : directory.listBackupNumbers()) {
             Path archive = directory.getArchivePath(number);
             MetadataState state = BackupRetention.tryReadArchive(archive).orElse(null);
@@ -86,6 +96,12 @@ public final class BackupCommand {
                     sizes.getCount(),
                     sizes.getSum(),
                     BackupRetention.describeCluster(state));
+            if (!verifier.isBackupComplete(number, state)) {
+                Objects.requireNonNull(command)
+                        .commandLine()
+                        .getErr()
+                        .printf("warning: backup %d has missing or corrupt files%n", number);
+            }
         }
         return exitStatus;
     }

@@ -23,6 +23,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -70,7 +71,7 @@ public final class CertificateAuthority {
                 directory.resolve(AUTHORITY_NAME + ".pem"));
     }
 
-    /** Writes a new key and a certificate for hosts, after creating the authority if the directory has none. */
+    /** Writes a new key and a certificate for hosts, which expires with the authority at the latest. Creates that if the directory has none. */
     public TlsConfig issueCertificate(String name, List<String> hosts, Duration validity) throws IOException {
         GeneralNames alternativeNames = new GeneralNames(
                 hosts.stream().map(CertificateAuthority::convertHost).toArray(GeneralName[]::new));
@@ -91,9 +92,15 @@ public final class CertificateAuthority {
                     .generatePrivate(
                             new PKCS8EncodedKeySpec(readPem(authorityFiles.privateKeyFile(), PrivateKeyInfo.class)
                                     .getEncoded()));
+            Instant authorityExpiry = authority.getNotAfter().toInstant();
+            if (authorityExpiry.isBefore(Instant.now())) {
+                throw createError("%s expired at %s; create a new authority in another directory"
+                        .formatted(authorityFiles.certificateFile(), authorityExpiry));
+            }
+            Instant expiry = Collections.min(List.of(Instant.now().plus(validity), authorityExpiry));
             KeyPair keys = generateKeys();
             X509v3CertificateBuilder certificate = startCertificate(
-                            authority.getSubject(), createSubject(name), keys.getPublic(), validity)
+                            authority.getSubject(), createSubject(name), keys.getPublic(), expiry)
                     .addExtension(
                             Extension.authorityKeyIdentifier,
                             false,
@@ -116,21 +123,21 @@ public final class CertificateAuthority {
         DurableFiles.syncPath(Files.createDirectories(directory).resolve(".."));
         KeyPair keys = generateKeys();
         X500Name subject = createSubject("Nyala cluster authority");
-        X509v3CertificateBuilder certificate = startCertificate(subject, subject, keys.getPublic(), AUTHORITY_VALIDITY)
+        X509v3CertificateBuilder certificate = startCertificate(
+                        subject, subject, keys.getPublic(), Instant.now().plus(AUTHORITY_VALIDITY))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         writeFiles(files, keys.getPrivate(), certificate, keys.getPrivate());
     }
 
     private static X509v3CertificateBuilder startCertificate(
-            X500Name issuer, X500Name subject, PublicKey key, Duration validity)
+            X500Name issuer, X500Name subject, PublicKey key, Instant expiry)
             throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
         return new JcaX509v3CertificateBuilder(
                         issuer,
                         new BigInteger(128, new SecureRandom()),
-                        Date.from(now.minus(CLOCK_TOLERANCE)),
-                        Date.from(now.plus(validity)),
+                        Date.from(Instant.now().minus(CLOCK_TOLERANCE)),
+                        Date.from(expiry),
                         subject,
                         key)
                 .addExtension(

@@ -94,7 +94,9 @@ public final class ClusterLauncher {
             if (directory.hasCluster()) {
                 if (!FileLookups.exists(marker)) {
                     throw ClusterSpec.createError(
-                            "--restore creates a new cluster, but " + directory.getRoot() + " already has one");
+                                    "--restore creates a new cluster, but " + directory.getRoot() + " already has one")
+                            .withHint(
+                                    "If an earlier --restore has created it, run \"nyala cluster start\" without --restore. The workers then go on with the restore.");
                 }
                 for (Path replica : listCatalogDirectories(directory.readSpec())) {
                     RestorePin.abandonPin(replica);

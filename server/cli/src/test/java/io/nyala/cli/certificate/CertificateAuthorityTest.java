@@ -12,10 +12,13 @@ import io.nyala.rpc.Lane;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -57,6 +60,18 @@ class CertificateAuthorityTest {
                 .hasMessageContaining("No subject alternative names matching");
         assertThatThrownBy(() -> requestEcho(own, null, Lane.CONTROL)).isInstanceOf(ConnectionClosedException.class);
         assertThatThrownBy(() -> requestEcho(null, own, Lane.CONTROL)).hasMessageContaining("TLS");
+    }
+
+    /** The metric reports the expiry of the node's certificate, and OpenSSL also checks that of the authority. */
+    @Test
+    void aCertificateExpiresNoLaterThanItsAuthority() throws Exception {
+        TlsConfig files = new CertificateAuthority(directory)
+                .issueCertificate("node", List.of("node.invalid"), Duration.ofDays(4000));
+        X509Certificate authority = (X509Certificate) CertificateFactory.getInstance("X.509")
+                .generateCertificate(new ByteArrayInputStream(Files.readAllBytes(files.authorityFile())));
+
+        assertThat(CertificateCheck.verifyCertificate(files, "node.invalid"))
+                .isEqualTo(authority.getNotAfter().toInstant());
     }
 
     @Test

@@ -128,6 +128,13 @@ public record DaemonSetting<T>(
             "false",
             EnumSet.of(CATALOG),
             "States that the cluster has never served, and creates an empty catalog unless one was restored. Pass it to every replica until the first worker has joined, and never again. A configuration file that was last modified before the machine booted cannot set it.");
+    public static final DaemonSetting<Integer> BOOTSTRAP_WORKERS = define(
+            "bootstrap-workers",
+            "COUNT",
+            ValueParsers.createIntegerParser(1, Integer.MAX_VALUE),
+            "1",
+            EnumSet.of(CATALOG),
+            "The number of workers that must run before a new cluster first serves. A first start that is repeated by mistake then waits for a worker that has the cluster's metadata, unless that many are empty.");
     public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = define(
             "admin-password-file",
             "FILE",

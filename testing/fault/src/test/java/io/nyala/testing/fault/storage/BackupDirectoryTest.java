@@ -193,6 +193,9 @@ class BackupDirectoryTest {
                     .contains("backup 2 is damaged");
         }
         assertThat(firstArchive).exists();
+        CommandRun listing = CommandRun.executeCommand("backup", "list", backups.directory());
+        listing.checkSuccess();
+        assertThat(listing.errorText().lines()).singleElement().asString().contains("backup 2 has missing or corrupt");
 
         // A run without --verify uses the result of the last verification.
         backups.createBackup(source, "--keep", 3).checkSuccess();

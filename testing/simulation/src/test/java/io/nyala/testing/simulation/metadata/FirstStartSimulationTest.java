@@ -47,6 +47,20 @@ class FirstStartSimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void repeatedFirstStartWaitsForTheConfiguredNumberOfWorkers(int replicaCount) {
+        RecoveryRun.assertNoViolation(replicaCount, 3, run -> {
+            run.killNodes(run.nodeNames);
+            run.cluster.catalog.bootstrapDisks();
+            run.cluster.catalog.firstStartWorkerCount = 3;
+            startCopiesWithAnEmptyWorker(run);
+
+            assertThat(run.cluster.getService("worker-0").getRecoveryStatus().getReason())
+                    .contains("waits for 3 workers");
+        });
+    }
+
     static void startCopiesWithAnEmptyWorker(RecoveryRun run) {
         run.killNodes(run.nodeNames);
         run.cluster.catalog.restoreFirstDisks();

@@ -2,10 +2,7 @@ package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.Change;
-import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.access.Role;
 import io.nyala.testing.harness.KnownBug;
 import java.time.Duration;
 import java.util.List;
@@ -48,42 +45,26 @@ class KnownRecoveryBugsTest {
         });
     }
 
-    /** The catalog loses a commit, and gets it back from old disks just after a worker has applied one of the epoch in between. */
+    /** Three restarted witnesses do not satisfy the RecoveryRule without a replica. */
     @Test
-    @KnownBug(id = "catalog-39", failure = "the halt of the worker")
-    void workerWithAnUnacknowledgedCommitOfALostEpochCatchesUp() {
-        RecoveryRun.assertNoViolation(3, 6, run -> {
-            String holderName = run.listOtherWorkers(run.getWitnessNames()).getFirst();
+    @KnownBug(id = "catalog-39", failure = "a write after the return")
+    void catalogDisksWithAnUnacknowledgedCommitBeforeALostEpochCatchUpWithThreeRestartedWitnesses() {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
+            List<String> workerNames = run.getWitnessNames();
             run.addPartition(
                     "catalog to workers",
                     (sender, receiver) -> sender.startsWith("catalog") && receiver.startsWith("worker"));
-            startSchemaCreation(run, holderName, "first");
+            LostEpochSimulationTest.startSchemaCreation(run, "worker-0", "first");
+            LostEpochSimulationTest.changeLeader(run);
             run.saveDisks();
-            LostEpochSimulationTest.eraseCatalogDisks(run, holderName);
+            LostEpochSimulationTest.eraseCatalogDisks(run, "worker-0");
             run.healNetwork();
-            run.simulator.runFor(LostEpochSimulationTest.RECOVERY_TIME);
-            run.isolateNodes(run.getWitnessNames());
-            startSchemaCreation(run, holderName, "second");
-            run.killNodes(run.cluster.catalog.names);
-            run.simulator.runFor(LostEpochSimulationTest.RECOVERY_TIME);
-            run.regroupNodes(List.of(holderName));
-            LostEpochSimulationTest.restoreCatalogDisks(run);
             run.runClients(LostEpochSimulationTest.RECOVERY_TIME);
             run.simulator.runFor(Duration.ofSeconds(1));
-            LostEpochSimulationTest.assertWorkerCatchesUp(run, holderName);
-        });
-    }
-
-    @Test
-    @KnownBug(id = "catalog-39", failure = "a write after the return")
-    void catalogDisksWithAnUnacknowledgedCommitBeforeALostEpochCatchUp() {
-        RecoveryRun.assertNoViolation(3, 6, run -> {
-            String holderName = LostEpochSimulationTest.commitAndChangeLeaderWithoutWitnesses(run);
-            run.saveDisks();
-            LostEpochSimulationTest.loseCatalogDisks(run, holderName);
+            run.killNodes(workerNames);
             LostEpochSimulationTest.restoreCatalogDisks(run);
-            LostEpochSimulationTest.assertWorkerCatchesUp(
-                    run, run.listOtherWorkers(List.of(holderName)).getFirst());
+            run.startNodes(workerNames);
+            LostEpochSimulationTest.assertWorkerCatchesUp(run, "worker-0");
         });
     }
 
@@ -98,11 +79,5 @@ class KnownRecoveryBugsTest {
                     .as("the rows on the catalog's side")
                     .hasSize(2);
         });
-    }
-
-    private static void startSchemaCreation(RecoveryRun run, String workerName, String schemaName) {
-        Change change = new Change.CreateSchema(RecoveryWorkload.TABLE_ID + 1, schemaName, Role.ADMINISTRATOR_ID);
-        run.cluster.getService(workerName).submitCommit(List.of(change), List.of(), true, MetadataService.TIMEOUT);
-        run.simulator.runFor(Duration.ofSeconds(1));
     }
 }

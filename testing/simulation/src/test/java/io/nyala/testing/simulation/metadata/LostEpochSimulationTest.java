@@ -2,7 +2,10 @@ package io.nyala.testing.simulation.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.testing.simulation.metadata.RecoveryRun.Disk;
 import java.time.Duration;
@@ -109,6 +112,74 @@ class LostEpochSimulationTest {
         });
     }
 
+    /** The catalog loses a commit, and gets it back from old disks just after a worker has applied one of the epoch in between. */
+    @Test
+    void workerWithAnUnacknowledgedCommitOfALostEpochCatchesUp() {
+        RecoveryRun.assertNoViolation(3, 6, run -> {
+            String holderName = run.listOtherWorkers(run.getWitnessNames()).getFirst();
+            run.addPartition(
+                    "catalog to workers",
+                    (sender, receiver) -> sender.startsWith("catalog") && receiver.startsWith("worker"));
+            startSchemaCreation(run, holderName, "first");
+            run.saveDisks();
+            eraseCatalogDisks(run, holderName);
+            run.healNetwork();
+            run.simulator.runFor(RECOVERY_TIME);
+            run.isolateNodes(run.getWitnessNames());
+            startSchemaCreation(run, holderName, "second");
+            run.killNodes(run.cluster.catalog.names);
+            run.simulator.runFor(RECOVERY_TIME);
+            run.regroupNodes(List.of(holderName));
+            restoreCatalogDisks(run);
+            run.runClients(RECOVERY_TIME);
+            run.simulator.runFor(Duration.ofSeconds(1));
+            assertWorkerCatchesUp(run, holderName);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catalogDisksWithAnUnacknowledgedCommitBeforeALostEpochCatchUp(boolean areWitnessesRestarted) {
+        RecoveryRun.assertNoViolation(3, 6, run -> {
+            String holderName = commitAndChangeLeaderWithoutWitnesses(run);
+            run.saveDisks();
+            loseCatalogDisks(run, holderName);
+            List<String> restartedNames = areWitnessesRestarted ? run.getWitnessNames() : List.of();
+            run.killNodes(restartedNames);
+            restoreCatalogDisks(run);
+            run.startNodes(restartedNames);
+            assertWorkerCatchesUp(run, run.listOtherWorkers(List.of(holderName)).getFirst());
+        });
+    }
+
+    static void startSchemaCreation(RecoveryRun run, String workerName, String schemaName) {
+        Change change = new Change.CreateSchema(RecoveryWorkload.TABLE_ID + 1, schemaName, Role.ADMINISTRATOR_ID);
+        run.cluster.getService(workerName).submitCommit(List.of(change), List.of(), true, MetadataService.TIMEOUT);
+        run.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    /** The leader adopts the worker's commit, and must not return to the witnesses' state that has superseded it. */
+    @Test
+    void leaderAdoptsASupersededCommitOfAWorkerOnlyOnce() {
+        RecoveryRun.assertNoViolation(3, 6, run -> {
+            String holderName = run.listOtherWorkers(run.getWitnessNames()).getFirst();
+            run.isolateNodes(run.getWitnessNames());
+            startSchemaCreation(run, holderName, "first");
+            run.cluster.getDisk(holderName).syncLog();
+            run.killNodes(List.of(holderName));
+            eraseCatalogDisks(run, holderName);
+            run.simulator.runFor(RECOVERY_TIME);
+
+            run.killNodes(run.cluster.catalog.names);
+            run.healNetwork();
+            run.startNodes(List.of(holderName));
+            run.simulator.runFor(RECOVERY_TIME);
+            run.startNodes(run.cluster.catalog.names);
+
+            assertWorkerCatchesUp(run, holderName);
+        });
+    }
+
     /** Returns the name of the only worker that has applied the commit and the new epoch. */
     static String commitAndChangeLeaderWithoutWitnesses(RecoveryRun run) {
         String holderName = run.listOtherWorkers(run.getWitnessNames()).getFirst();
@@ -170,7 +241,7 @@ class LostEpochSimulationTest {
         return holderName;
     }
 
-    private static void changeLeader(RecoveryRun run) {
+    static void changeLeader(RecoveryRun run) {
         List<String> leaderNames = List.of(run.cluster.catalog.findLeaderName().orElseThrow());
         run.pauseNodes(leaderNames);
         run.simulator.runFor(RECOVERY_TIME);

@@ -33,6 +33,7 @@ final class SimulatedCatalog {
     private final Set<FenceRule> rules;
     private final Set<String> permittedNames = new HashSet<>();
     private final Map<String, SimulatedRaft> replicas = new TreeMap<>();
+    int firstStartWorkerCount = 1;
 
     /** Bootstraps the disks, and starts nothing yet. */
     SimulatedCatalog(SimulatedNetwork network, int replicaCount, Set<FenceRule> rules) {
@@ -69,7 +70,13 @@ final class SimulatedCatalog {
     /** Starts or restarts the replica's process. */
     void startReplica(String name) {
         CatalogConfig config = new CatalogConfig(
-                Path.of("unused"), addresses, DELETION_GRACE_PERIOD, Duration.ofHours(1), 1, Duration.ZERO);
+                Path.of("unused"),
+                addresses,
+                DELETION_GRACE_PERIOD,
+                Duration.ofHours(1),
+                1,
+                Duration.ZERO,
+                firstStartWorkerCount);
         replicas.put(name, new SimulatedRaft(this, network.startProcess(name), disks.get(name), config, rules));
     }
 
@@ -78,6 +85,11 @@ final class SimulatedCatalog {
             @Override
             public boolean isGranted() {
                 return permittedNames.contains(name);
+            }
+
+            @Override
+            public int getMinWorkerCount() {
+                return firstStartWorkerCount;
             }
 
             @Override
