@@ -39,17 +39,21 @@ public final class ColumnChanges {
             int scale = Math.max(type.scale(), newType.scale());
             int precision = scale + Math.max(type.precision() - type.scale(), newType.precision() - newType.scale());
             return precision <= DataType.MAX_PRECISION ? DataType.ofNumeric(precision, scale) : type;
+        } else if (type.isFixedNumeric() && newType.kind().isInteger()) {
+            return widenType(type, convertToNumeric(newType));
         } else if (type.kind().isInteger() && newType.isFixedNumeric()) {
-            DataType widened = widenType(
-                    DataType.ofNumeric(
-                            type.kind() == TypeKind.SMALLINT ? 5 : type.kind() == TypeKind.INTEGER ? 10 : 19, 0),
-                    newType);
+            DataType widened = widenType(convertToNumeric(type), newType);
             return widened.scale() == newType.scale() ? widened : type;
         } else if ((type.kind().isInteger() && newType.kind() == TypeKind.REAL)
                 || (type.kind() == TypeKind.REAL && newType.kind() == TypeKind.INTEGER)) {
             return TypeWidening.isWidening(type, DataType.DOUBLE) ? DataType.DOUBLE : type;
         }
         return TypeWidening.isWidening(type, newType) ? newType : type;
+    }
+
+    private static DataType convertToNumeric(DataType integerType) {
+        return DataType.ofNumeric(
+                integerType.kind() == TypeKind.SMALLINT ? 5 : integerType.kind() == TypeKind.INTEGER ? 10 : 19, 0);
     }
 
     /** Whether type has a part of type text, as which one without values is inferred, where newType has a type that text cannot hold. */

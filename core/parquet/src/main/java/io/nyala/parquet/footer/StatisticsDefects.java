@@ -34,7 +34,8 @@ final class StatisticsDefects {
                         element.isSetLogicalType() && !element.getLogicalType().isSet();
                 hasWrongBounds[chunkIndex] = mayBeDictionary
                         || hasUnknownOrder
-                        || (writerName.startsWith("Parquet.Net") && isTimestamp(element));
+                        || (writerName.startsWith("Parquet.Net") && isTimestamp(element))
+                        || (writerName.startsWith("Polars") && hasWrongPolarsBounds(element));
                 // A required field is NULL where its struct is, which Arrow does not count for a dictionary array.
                 mayOmitNulls[chunkIndex] = mayBeDictionary
                         || (isNested
@@ -54,6 +55,15 @@ final class StatisticsDefects {
         return !statistics.isSetNull_count() || (mayOmitNulls[chunkIndex] && statistics.getNull_count() == 0)
                 ? -1
                 : statistics.getNull_count();
+    }
+
+    /** The bounds of a chunk of floats omit each page that has a NaN. Those of Int128, which is fixed bytes, are wrong too. */
+    private static boolean hasWrongPolarsBounds(SchemaElement element) {
+        return element.getType() == Type.FLOAT
+                || element.getType() == Type.DOUBLE
+                || (element.getType() == Type.FIXED_LEN_BYTE_ARRAY
+                        && !element.isSetLogicalType()
+                        && !element.isSetConverted_type());
     }
 
     private static boolean isTimestamp(SchemaElement element) {

@@ -11,6 +11,7 @@ import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the records of one CSV file into lines of COPY's text format, with all columns of the table. Thread-safe. */
@@ -37,6 +38,7 @@ final class CsvRowEncoder {
 
     private final List<Source> sources = new ArrayList<>();
     private final boolean hasTypedField;
+    private final int[] excludedFieldIndexes;
     private volatile boolean hasQuotedNull;
     private volatile boolean hasUnquotedNull;
 
@@ -59,10 +61,16 @@ final class CsvRowEncoder {
                     (String) directoryTexts.get(column)));
         }
         table.recordInputColumns(column -> indexes.containsKey(column) || directoryTexts.containsKey(column));
+        excludedFieldIndexes = IntStream.range(0, layout.names().size())
+                .filter(index -> !indexes.containsValue(index))
+                .toArray();
         hasTypedField = sources.stream().anyMatch(source -> source.fieldIndex >= 0 && !source.isText);
     }
 
     void appendRow(OutputBuffer text, Row row) {
+        for (int index : excludedFieldIndexes) {
+            decimalPoints.addOtherField(row.fields()[index]);
+        }
         for (Source source : sources) {
             try {
                 String value = source.fieldIndex < 0 ? source.directoryText : readField(row, source);
@@ -101,8 +109,8 @@ final class CsvRowEncoder {
                 throw new NyalaException(SqlState.BAD_COPY_FILE_FORMAT, "\\N could be NULL, as Hive writes it, or text")
                         .withHint("Use --null '\\N' or --keep-backslash-n.");
             }
-            decimalPoints.addField(source.column, text, row.lineNumber());
-            return formatValue(source.column, text);
+            decimalPoints.addField(source.column.name(), source.column.type(), text, row.lineNumber());
+            return formatValue(source.column, text, row.lineNumber());
         } else if (isQuoted && source.isText) {
             return isQuotedMarkerNull(row, text) ? null : text;
         } else if (!isQuoted && !hasUnquotedNull) {
@@ -112,10 +120,13 @@ final class CsvRowEncoder {
         return null;
     }
 
-    private String formatValue(Column column, String text) {
+    private String formatValue(Column column, String text, long lineNumber) {
         DataType type = column.type();
         if (type.isNested()) {
-            return nestedFormatter.formatNestedText(column.name(), type, text);
+            return nestedFormatter
+                    .withStringChecker(
+                            (path, partType, part) -> decimalPoints.addField(path, partType, part, lineNumber))
+                    .formatNestedText(column.name(), type, text);
         }
         nestedFormatter.checkBytes(type, text);
         return notation.normalizeValue(type, text);

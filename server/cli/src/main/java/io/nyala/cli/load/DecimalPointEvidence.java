@@ -1,6 +1,5 @@
 package io.nyala.cli.load;
 
-import io.nyala.metadata.column.Column;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.Map;
@@ -15,7 +14,7 @@ import java.util.regex.Pattern;
  */
 final class DecimalPointEvidence {
     /** The comma of 1,234 could itself separate thousands. */
-    private static final Pattern COMMA_DECIMAL = Pattern.compile("[-+]?\\d[\\d.]*,(\\d{1,2}|\\d{4,})");
+    private static final Pattern COMMA_DECIMAL = Pattern.compile("\\s*[-+]?\\d[\\d.]*,(\\d{1,2}|\\d{4,})\\s*");
 
     private record AmbiguousField(long lineNumber, String text) {}
 
@@ -30,26 +29,34 @@ final class DecimalPointEvidence {
         hasSemicolons = delimiter == ';';
     }
 
-    /** Throws at once if column has too few fractional digits for a decimal point. */
-    void addField(Column column, String text, long lineNumber) {
-        DataType type = column.type();
+    /** Adds a field that is not loaded as a decimal number. */
+    void addOtherField(String text) {
+        if (!hasSemicolons
+                && !text.isEmpty()
+                && text.charAt(0) <= '9'
+                && text.indexOf(',') > 0
+                && COMMA_DECIMAL.matcher(text).matches()) {
+            hasDecimalComma = true;
+        }
+    }
+
+    /**
+     * Throws at once if type has too few fractional digits for a decimal point.
+     *
+     * @param path the name of a column, or the dotted path of a part of one
+     */
+    void addField(String path, DataType type, String text, long lineNumber) {
         options.checkDecimalPoint(type, text);
         if (type.kind() != TypeKind.NUMERIC && !type.kind().isFloatingPoint()) {
-            if (!hasSemicolons
-                    && !text.isEmpty()
-                    && text.charAt(0) <= '9'
-                    && text.indexOf(',') > 0
-                    && COMMA_DECIMAL.matcher(text).matches()) {
-                hasDecimalComma = true;
-            }
+            addOtherField(text);
         } else if (hasSemicolons && type.isFixedNumeric() && type.scale() < 3 && options.isAmbiguousNumber(text)) {
             throw CsvOptions.createDecimalPointError(text);
-        } else if (!decimalColumnNames.contains(column.name()) && text.indexOf('.') >= 0) {
-            AmbiguousField first = firstFieldsByColumnName.get(column.name());
+        } else if (!decimalColumnNames.contains(path) && text.indexOf('.') >= 0) {
+            AmbiguousField first = firstFieldsByColumnName.get(path);
             if (!options.isAmbiguousNumber(text)) {
-                decimalColumnNames.add(column.name());
+                decimalColumnNames.add(path);
             } else if (first == null || lineNumber < first.lineNumber) {
-                firstFieldsByColumnName.put(column.name(), new AmbiguousField(lineNumber, text));
+                firstFieldsByColumnName.put(path, new AmbiguousField(lineNumber, text));
             }
         }
     }

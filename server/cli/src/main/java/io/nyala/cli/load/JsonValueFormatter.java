@@ -19,12 +19,25 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
 /** Rewrites JSON values in the server's notation. The rules of a column also hold for each field, element and map entry. Thread-safe. */
-record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) {
+record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv, StringChecker stringChecker) {
     /** Base64 or hexadecimal digits. Other text of a CSV file is in PostgreSQL's escape format. */
     private static final Pattern ENCODED_BYTES = Pattern.compile("[-+/\\w\\r\\n]+={0,2}\\s*");
 
     private static final Set<TypeKind> UNIT_KINDS =
             EnumSet.of(TypeKind.INTERVAL, TypeKind.TIME, TypeKind.TIMESTAMP, TypeKind.TIMESTAMPTZ);
+
+    /** Throws if text, a string at path, is an ambiguous number of type. */
+    interface StringChecker {
+        void checkString(String path, DataType type, String text);
+    }
+
+    JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) {
+        this(options, table, isCsv, (_, type, text) -> options.checkDecimalPoint(type, text));
+    }
+
+    JsonValueFormatter withStringChecker(StringChecker checker) {
+        return new JsonValueFormatter(options, table, isCsv, checker);
+    }
 
     /**
      * Returns the input text of type, or null for NULL.
@@ -44,7 +57,7 @@ record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) 
             checkBytes(type, value.text());
             return value.text();
         }
-        return formatScalar(type, value);
+        return formatScalar(path, type, value);
     }
 
     /** Returns the input text of a nested type for a CSV field, which holds JSON. */
@@ -90,7 +103,7 @@ record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) 
                     .collect(Collectors.joining(",", "[", "]"));
         } else if (type.kind() == TypeKind.MAP && value.firstToken() == JsonToken.START_OBJECT) {
             return value.listMembers().stream()
-                    .map(entry -> quoteText(formatString(type.getKeyType(), entry.name())) + ":"
+                    .map(entry -> quoteText(formatString(path + ".key", type.getKeyType(), entry.name())) + ":"
                             + formatMember(path + ".value", type.getValueType(), entry.value()))
                     .collect(Collectors.joining(",", "{", "}"));
         } else if (type.kind() == TypeKind.STRUCT && value.firstToken() == JsonToken.START_OBJECT) {
@@ -100,7 +113,7 @@ record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) 
                 || value.firstToken().isStructStart()) {
             return value.toJson();
         }
-        return quoteText(formatScalar(type, value));
+        return quoteText(formatScalar(path, type, value));
     }
 
     private String formatStruct(String path, DataType type, JsonRecords.Value value) {
@@ -117,9 +130,9 @@ record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) 
         return fields.toString();
     }
 
-    private String formatScalar(DataType type, JsonRecords.Value value) {
+    private String formatScalar(String path, DataType type, JsonRecords.Value value) {
         if (!value.firstToken().isNumeric()) {
-            return formatString(type, value.text());
+            return formatString(path, type, value.text());
         } else if (UNIT_KINDS.contains(type.kind()) && !(isCsv && table.allowsRounding())) {
             throw new NyalaException(SqlState.INVALID_DATETIME_FORMAT, "the number " + value.text() + " has no unit")
                     .withHint(
@@ -134,9 +147,9 @@ record JsonValueFormatter(CsvOptions options, TargetTable table, boolean isCsv) 
         return TextNotation.DEFAULT.normalizeValue(type, value.text());
     }
 
-    private String formatString(DataType type, String text) {
+    private String formatString(String path, DataType type, String text) {
         checkBytes(type, text);
-        options.checkDecimalPoint(type, text);
+        stringChecker.checkString(path, type, text);
         return options.getNotation().normalizeValue(type, text);
     }
 

@@ -154,6 +154,31 @@ class LoadValueRulesTest extends LoadTestBase {
         assertThat(query("SELECT n FROM t WHERE d = 'Kiel'")).containsExactly("2155");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            struct(net numeric(10,2)) | n;note | "{""net"": ""12.000""}";a
+            struct(net float8)[] | n;note | "[{""net"": ""12.000""}]";a
+            float8 | n,note | 12.000," 19,47"
+            float8 | n,price | 12.000,"19,47"
+            """)
+    void pointIsAmbiguousInAFieldAndBesideAnyDecimalComma(String type, String header, String row) throws Exception {
+        execute("CREATE TABLE t (n " + type + ", note text)");
+        Path file = writeText("a.csv", header + "\n" + row + "\n");
+        assertLoadFails(file, "the point in \"12.000\"", "--exclude-column", "*");
+        assertLoadSucceeds(file, "--exclude-column", "*", "--decimal-point");
+    }
+
+    @Test
+    void jsonNumberOrAnotherValueOfTheFieldShowsADecimalPoint() throws Exception {
+        execute("CREATE TABLE t (id int, n struct(net float8, kg float8))");
+        assertLoadSucceeds(writeText("a.csv", """
+                id;n
+                1;"{""net"": ""2.155"", ""kg"": 12.000}"
+                2;"{""net"": ""0.5""}"
+                """));
+        assertThat(query("SELECT sum((n).net), sum((n).kg) FROM t")).containsExactly("2.655|12");
+    }
+
     @Test
     void anotherValueOfTheColumnShowsADecimalPoint() throws Exception {
         assertLoadSucceeds(writeText("a.csv", "d;n\nKiel;2.155\nUlm;0.125\n"), "--create");

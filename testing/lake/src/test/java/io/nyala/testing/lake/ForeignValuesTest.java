@@ -80,6 +80,30 @@ class ForeignValuesTest extends LakeTestBase {
                 .containsExactly("2", "4");
     }
 
+    /** The minimum of 1.0 is 2.0 here, as if its page had a NaN. */
+    @Test
+    void floatBoundsOfPolarsAreIgnored() throws Exception {
+        byte[] bound = ByteBuffer.allocate(Double.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putDouble(2)
+                .array();
+        editFooter(writeParquet(directory.resolve("a.parquet"), "SELECT unnest([1, 2])::double AS reading"), footer -> {
+            footer.setCreated_by("Polars (python) version 1.44.2");
+            footer.getRow_groups()
+                    .getFirst()
+                    .getColumns()
+                    .getFirst()
+                    .getMeta_data()
+                    .setStatistics(new Statistics()
+                            .setMin_value(bound)
+                            .setMax_value(bound)
+                            .setMin(bound)
+                            .setMax(bound));
+        });
+        execute(formatCreate());
+        assertThat(queryRows("SELECT count(*) FROM e WHERE reading < 2")).containsExactly("1");
+    }
+
     @Test
     void timestampBoundsOfParquetNetAreIgnored() throws Exception {
         editFooter(writeParquet(directory.resolve("a.parquet"), "SELECT TIMESTAMP '2026-01-01' AS seen"), footer -> {
@@ -167,6 +191,9 @@ class ForeignValuesTest extends LakeTestBase {
         writeParquet(directory.resolve("b.parquet"), "SELECT 2.25::decimal(5,2) AS price, 2.5::real AS kg");
         execute("REFRESH TABLE e");
         assertThat(queryRows("SELECT sum(price), sum(kg) FROM e")).containsExactly("3.25|3.5");
+        writeParquet(directory.resolve("c.parquet"), "SELECT 9000000000000 AS price");
+        execute("REFRESH TABLE e");
+        assertThat(queryRows("SELECT sum(price) FROM e")).containsExactly("9000000000003.25");
     }
 
     /** Each footer has 40,000 column chunks. */
