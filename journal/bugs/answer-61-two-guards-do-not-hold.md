@@ -17,4 +17,7 @@ is PostgreSQL's, in 0.37 s. The rewrite was not built: it reads the other side t
 **Untried.** Number the rows of the right side, compute the left join on them as a dependent join, and join the result to them again by that number. That gathers the
 right side on one worker, and cannot serve a correlated or recursive `FULL JOIN`. The recursive case needs an operator that evaluates a subquery row by row.
 
+A later reading found a further obstacle to both rewrites. The analyzer can use a plan twice only under new column ids, and it learns of such a guard only after it has bound the condition and the names of both
+sides to the old ones. Renaming those, with the whole rows and row markers that refer to them, risks wrong results for the sake of an error. Nothing was built.
+
 **Test.** `SubqueryGuardTest`, which is expected to fail.

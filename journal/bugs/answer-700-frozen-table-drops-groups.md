@@ -14,4 +14,5 @@ Merging into a new table was the other option; it would hold up to 250,000 group
 **Test.** `FrozenTableTest` searches for the smallest input that freezes the table, and got 29,944 groups for 30,044. A first test tried each multiple of the batch size and passed without the fix, because test tables have batches of random sizes.
 `AggregationTest` has its case of `bigint` keys in frozen tables again, which 23f1650b had removed; it passes.
 
-`PostgresOracleTest.matchesWithTinyAggregationTables` runs the random queries with tables that freeze at 31 groups. It found nothing in 2,100 queries on other seeds. It also passes with this fix removed, with a `UNION` or with an outer join as its last query, so only `FrozenTableTest` guards that.
+`PostgresOracleTest.matchesWithTinyAggregationTables` runs the random queries with tables that freeze at 31 groups. It found nothing in 2,100 queries on other seeds. Those queries pass with this fix removed, because a later instance with more than one group then partitions the tables.
+The test therefore also compares random aggregations in which up to two groups arrive late. 42 of their 124 executions fail without the partitioning, at the check of `GroupAggregator`.

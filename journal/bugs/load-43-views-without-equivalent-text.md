@@ -9,10 +9,13 @@
 **Tried.** The styles `ALIASED` and `MIXED`, which cover the other views of whole rows. A printer of plans would cover all of them, and was not built.
 
 Then `(expression).*` was printed with the expression once per field. That is kept, since each such text is checked against the view's plan. It fails that check if the expression has an
-aggregate, because each repetition allocates a column. Wrapping `unnest` in a subquery, or splitting a literal's `IN`, changes the plan, so nothing would check the text; neither was built.
+aggregate, because each repetition allocates a column. Splitting a literal's `IN` was not built.
+
+A function in `FROM` that returns another view's row, as in `unnest(ARRAY[parcels]) u`, is now wrapped in a subquery that selects the known fields by name. Like the style `WRAPPED`, that text is checked
+only for its literals and row types. Four cases of `viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped` cover it; the first was the known failure. A call with several outputs, and `ROWS FROM`, are still refused.
 
 **`pg_dump` exited with 0** for a dump that would not restore. It now fails and names the view: `pg_get_viewdef` raises an error if the search path is empty, as `pg_dump` sets it. Other sessions
 still get the text, so listings of views work. The cost is that such a view must be defined again, or excluded, before anything is dumped.
 
-**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores` is expected to fail. `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore` failed before, as did `(coalesce(parcels)).*` in
+**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores`, which now expands an aggregate, is expected to fail. `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore` failed before, as did `(coalesce(parcels)).*` in
 `viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped`.
