@@ -88,7 +88,7 @@ final class ModificationAnalyzer {
         target = new FromItem(access.filterTarget(scan), createTargetNamespace(scan.outputs()));
         upsert = statement.upsert() == null
                 ? null
-                : new UpsertAnalyzer(outerScope, table, statement.upsert(), hasAction(Match.MATCHED));
+                : new UpsertAnalyzer(outerScope, table, statement.upsert(), access, hasAction(Match.MATCHED));
         FromItem items = upsert == null ? FromAnalyzer.analyzeFrom(scope, statement.sources()) : upsert.getSource();
         target.namespace().checkNoConflict(items.namespace());
         hasSource = scope.allocateColumn("has_source", DataType.BOOLEAN);

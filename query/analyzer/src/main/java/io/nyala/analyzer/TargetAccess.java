@@ -52,7 +52,7 @@ final class TargetAccess {
             if (!upsert.keyColumnNames().isEmpty() || upsert.constraintName() != null) {
                 readColumnIds.addAll(PrimaryKey.of(table).columnIds());
             }
-            // As in the check of any new key, only the partitions that the statement writes are searched.
+            // The check of any new key skips the partitions that the statement does not write, so this may too.
             return ColumnGrant.canReadAllValues(
                             scope.state().getContext().snapshot(),
                             scope.getRoleId(),
@@ -76,13 +76,18 @@ final class TargetAccess {
         return policies.filterRows(scan, commands);
     }
 
+    /** As in PostgreSQL, an upsert that reads its target must be able to see each proposed row, whether or not that conflicts. */
+    PlanNode checkProposedRows(PlanNode rows, List<Column> proposedRow) {
+        return appliesSelectPolicies
+                ? policies.checkRows(
+                        rows, proposedRow, Expression.Literal.TRUE, Privilege.SELECT, RowCheck.NEW_ROW_VISIBLE)
+                : rows;
+    }
+
     /** ON CONFLICT also finds hidden rows. Returns rows with a check that fails before any expression sees one. */
     PlanNode checkConflictingRows(PlanNode rows, List<Column> oldRow, Expression isConflicting) {
-        PlanNode result = rows;
-        for (Privilege command : List.of(Privilege.SELECT, Privilege.UPDATE)) {
-            result = policies.checkRows(result, oldRow, isConflicting, command, RowCheck.CONFLICTING_ROW);
-        }
-        return policies.filterRows(result, List.of());
+        return policies.filterRows(
+                policies.checkRows(rows, oldRow, isConflicting, Privilege.SELECT, RowCheck.CONFLICTING_ROW), List.of());
     }
 
     /**
@@ -107,13 +112,17 @@ final class TargetAccess {
                 privileges.checkPrivilege(command, assignments.get(index).keySet());
             }
             if (statement.isMerge() && (command == Privilege.UPDATE || command == Privilege.DELETE)) {
-                result = policies.checkRows(result, oldRow, isApplied, command, RowCheck.TARGET_ROW);
+                result = policies.checkRows(
+                        result,
+                        oldRow,
+                        isApplied,
+                        command,
+                        statement.upsert() == null ? RowCheck.TARGET_ROW : RowCheck.CONFLICTING_ROW);
             }
             if (command == Privilege.UPDATE || command == Privilege.INSERT) {
                 result = policies.checkRows(result, newRow, isApplied, command, RowCheck.NEW_ROW);
                 if (appliesSelectPolicies
                         && (command == Privilege.UPDATE
-                                || statement.upsert() != null
                                 || !statement.returning().isEmpty())) {
                     result = policies.checkRows(result, newRow, isApplied, Privilege.SELECT, RowCheck.NEW_ROW_VISIBLE);
                 }

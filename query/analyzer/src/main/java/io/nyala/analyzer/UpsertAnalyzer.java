@@ -37,7 +37,8 @@ final class UpsertAnalyzer {
     private final QueryPlan proposedRows;
     private final FromItem source;
 
-    UpsertAnalyzer(Scope scope, TableMetadata table, Statement.Upsert upsert, boolean updatesRows) {
+    UpsertAnalyzer(
+            Scope scope, TableMetadata table, Statement.Upsert upsert, TargetAccess access, boolean updatesRows) {
         this.table = table;
         key = PrimaryKey.of(table);
         proposedRows = new InsertAnalyzer(scope, table, upsert.insert()).analyzeSource();
@@ -46,7 +47,7 @@ final class UpsertAnalyzer {
         table.getColumns()
                 .forEach(column -> fields.add(
                         new Field(column.name(), proposedRows.getColumns().get(fields.size()), null)));
-        PlanNode rows = proposedRows.root();
+        PlanNode rows = access.checkProposedRows(proposedRows.root(), proposedRows.getColumns());
         source = new FromItem(
                 updatesRows || !key.isDefined() ? rows : keepFirstRows(scope, rows),
                 Namespace.ofItem("excluded", null, fields));

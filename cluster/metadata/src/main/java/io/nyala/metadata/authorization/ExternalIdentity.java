@@ -9,7 +9,7 @@ import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +22,9 @@ public record ExternalIdentity(boolean isExternalUser, List<String> groupNames) 
     public static final ExternalIdentity NONE = new ExternalIdentity(false, List.of());
     private static final String AUTHENTICATION_SETTING = "authentication";
     private static final String GROUPS_SETTING = "external_groups";
+
+    /** As in a distinguished name, a backslash escapes the next character. It stays in the entry. */
+    private static final Pattern GROUP_ENTRY = Pattern.compile("(?:[^;\\\\]++|\\\\.?+)++");
 
     public static ExternalIdentity readFrom(Role role) {
         ByteString bytes = role.extensions().getValue(Extension.ROLE_EXTERNAL_IDENTITY);
@@ -65,8 +68,10 @@ public record ExternalIdentity(boolean isExternalUser, List<String> groupNames) 
                     isExternalUser,
                     text == null
                             ? List.of()
-                            : Stream.of(text.split(";", -1))
-                                    .map(String::strip)
+                            : GROUP_ENTRY
+                                    .matcher(text)
+                                    .results()
+                                    .map(entry -> entry.group().strip())
                                     .filter(groupName -> !groupName.isEmpty())
                                     .toList());
         } else if (text != null && !text.matches("(?i)password|external")) {

@@ -1,6 +1,7 @@
 package io.nyala.metadata.relation;
 
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.column.Column;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,13 @@ public interface TableHistory {
 
     /** Returns an existing table with the columns and files that it had at version. Throws if it had none. */
     TableMetadata getTable(int tableId, long version);
+
+    /**
+     * Returns the columns that an existing or restorable table had at a retained version, even if it was dropped at that time.
+     *
+     * @param version Long.MAX_VALUE for its latest columns
+     */
+    Optional<List<Column>> findColumns(int tableId, long version);
 
     /** Returns the tables that Change.UndropTable can restore, the most recently dropped first. */
     List<DroppedTable> listDroppedTables();

@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.epoch.Lineage;
 import io.nyala.metadata.file.WriteHorizon;
 import io.nyala.metadata.index.KeyLog;
@@ -13,6 +14,7 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.TableState;
 import io.nyala.metadata.undo.CommitTimes;
 import io.nyala.metadata.undo.DropIndex;
+import io.nyala.metadata.undo.RetiredTable;
 import io.nyala.metadata.undo.UndoLog;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -88,11 +90,7 @@ record UndoReader(MetadataState state) implements TableHistory {
         boolean hasExisted = true;
         Blob definition = table.definitionBlob;
         List<Blob> removedManifests = new ArrayList<>();
-        for (UndoLog.Entry entry : state.content.undoLog.entriesByVersion().tailMap(version, false).values().stream()
-                .flatMap(List::stream)
-                .filter(entry -> entry.tableId() == tableId)
-                .toList()
-                .reversed()) {
+        for (UndoLog.Entry entry : streamLaterEntries(tableId, version).toList().reversed()) {
             switch (entry.kind()) {
                 case CREATED -> hasExisted = false;
                 case DROPPED -> hasExisted = true;
@@ -114,6 +112,27 @@ record UndoReader(MetadataState state) implements TableHistory {
                         .appendManifests(removedManifests)
                         .removeFiles(selectFilesAfter(version))
                         .remaining());
+    }
+
+    @Override
+    public Optional<List<Column>> findColumns(int tableId, long version) {
+        Optional<TableState> latest = state.content.definitions.relations.get(tableId) instanceof TableState table
+                ? Optional.of(table)
+                : findDrop(tableId)
+                        .map(drop -> RetiredTable.decode(drop.entry()).table());
+        return latest.map(table -> streamLaterEntries(tableId, version)
+                .filter(entry -> entry.kind() == UndoLog.Kind.COLUMNS_CHANGED)
+                .findFirst()
+                .map(entry -> new TableState(
+                        table.getHeader(), entry.blobs().getFirst(), table.mappingBlobs, table.manifestList))
+                .orElse(table)
+                .getColumns());
+    }
+
+    private Stream<UndoLog.Entry> streamLaterEntries(int tableId, long version) {
+        return state.content.undoLog.entriesByVersion().tailMap(version, false).values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.tableId() == tableId);
     }
 
     @Override

@@ -44,8 +44,14 @@ public final class CallBinder {
     private static final Set<String> NULL_IGNORING_FUNCTIONS =
             Set.of("lag", "lead", "first_value", "last_value", "nth_value");
 
-    private static final Set<String> SIZE_FUNCTIONS =
-            Set.of("pg_table_size", "pg_relation_size", "pg_total_relation_size", "pg_database_size");
+    /** The functions whose result depends on what their caller may see. */
+    private static final Set<String> VIEWER_FUNCTIONS = Set.of(
+            "pg_table_size",
+            "pg_relation_size",
+            "pg_total_relation_size",
+            "pg_database_size",
+            "has_load_label",
+            "producer_sequence");
 
     private CallBinder() {}
 
@@ -159,20 +165,18 @@ public final class CallBinder {
         }
         // A function that is defined in terms of others, as nullif and OVERLAPS are, may repeat an argument.
         Expression call = FunctionRegistry.resolveCall(name, arguments);
-        if (SIZE_FUNCTIONS.contains(name)
+        if (VIEWER_FUNCTIONS.contains(name)
                 && !scope.views().isEmpty()
                 && scope.state().readsRows()
-                && call instanceof Call sizeCall) {
-            // Like a system table, a size shows only what the owners of the enclosing views may see.
+                && call instanceof Call viewerCall) {
+            // Like a system table, the call shows only what the owners of the enclosing views may see.
             List<Long> ownerIds = scope.views().stream()
                     .map(view -> (long) view.getView().getOwnerId())
                     .toList();
-            return FunctionRegistry.resolveCall(
-                    "$size_in_view",
-                    List.of(
-                            new Literal(ownerIds, DataType.ofArray(DataType.INTEGER)),
-                            new Literal(name, DataType.TEXT),
-                            sizeCall.arguments().getFirst()));
+            List<Expression> wrappedArguments = new ArrayList<>(List.of(
+                    new Literal(ownerIds, DataType.ofArray(DataType.INTEGER)), new Literal(name, DataType.TEXT)));
+            wrappedArguments.addAll(viewerCall.arguments());
+            return FunctionRegistry.resolveCall("$call_in_view", wrappedArguments);
         }
         IdentityHashMap<Expression, Integer> useCounts = new IdentityHashMap<>();
         arguments.forEach(argument -> useCounts.put(argument, 0));

@@ -6,6 +6,8 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.authorization.RowSecurity;
+import io.nyala.metadata.object.CatalogObject;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -52,9 +54,13 @@ public final class Revocations {
                                 || later.findRole(role.id())
                                         .map(current -> isRestricted(role, current))
                                         .orElse(true))
-                || Stream.concat(
+                || Stream.of(
                                 earlier.getSchemas().stream().map(Schema::id),
-                                earlier.getRelations().stream().map(Relation::getId))
+                                earlier.getRelations().stream().map(Relation::getId),
+                                earlier.getObjects().getObjectsById().values().stream()
+                                        .filter(object -> object.kind().getParent() == ObjectKind.Parent.SCHEMA)
+                                        .map(CatalogObject::id))
+                        .flatMap(objectIds -> objectIds)
                         .anyMatch(objectId -> hasLostRight(roleId, objectId, earlier, later));
     }
 

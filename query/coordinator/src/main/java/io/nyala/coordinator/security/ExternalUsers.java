@@ -20,7 +20,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Keeps the role of an external user, and its memberships in mapped roles, equal to what its provider reports. Thread-safe. */
 record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
@@ -49,21 +51,37 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
                     .forEach(record -> record.setUserName(userName)
                             .setClientAddress(clientHost)
                             .addObjectNames(userName));
-            List<Change> request = new ArrayList<>(changes.keySet());
+            List<Change> request = new ArrayList<>(listGuards(snapshot, changes.keySet()));
+            request.addAll(changes.keySet());
             auditLog.createChange(snapshot, List.copyOf(changes.values()), metadata::allocateObjectId)
                     .ifPresent(request::add);
             try {
                 minVersion = metadata.commitChanges(request, List.of(), true).version();
             } catch (NyalaException e) {
-                if (!e.hasKind(ErrorKind.DUPLICATE_NAME)) {
+                if (!e.hasKind(ErrorKind.DUPLICATE_NAME) && !e.hasKind(ErrorKind.CONFLICT)) {
                     throw e;
                 }
-                // The other login's commit may not be visible yet. This one follows it.
+                // The concurrent commit may not be visible yet. This one follows it.
                 minVersion = metadata.commitChanges(List.of(), List.of(), true).version();
             }
         }
         throw new NyalaException(
                 SqlState.CANNOT_CONNECT_NOW, "the user's role keeps being changed concurrently; retry the login");
+    }
+
+    /**
+     * Returns changes without effect, which fail the commit if a role of one of its memberships differs from snapshot. No later
+     * login would revoke a role whose mapping had been reset meanwhile, or a role of a user who had become local.
+     */
+    private static List<Change> listGuards(MetadataSnapshot snapshot, Set<Change> changes) {
+        return changes.stream()
+                .flatMap(change -> change instanceof Change.SetMembership membership
+                        ? Stream.of(membership.groupId(), membership.memberId())
+                        : Stream.empty())
+                .distinct()
+                .flatMap(roleId -> snapshot.findRole(roleId).stream())
+                .<Change>map(role -> new Change.AlterRole(role, role))
+                .toList();
     }
 
     private SequencedMap<Change, AuditRecord.Builder> listChanges(

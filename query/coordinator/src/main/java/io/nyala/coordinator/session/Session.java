@@ -54,6 +54,7 @@ public final class Session {
 
     private @Nullable Transaction transaction;
     private @Nullable StatementContext uncommittedStatement;
+    private @Nullable NyalaException lastDenial;
 
     /** Whether a commit may have been sent since the last statement began or was parsed. */
     private boolean isCommitUnreported;
@@ -91,6 +92,13 @@ public final class Session {
 
     public int getRoleId() {
         return roleId;
+    }
+
+    /** Returns false if denial is the object of the previous call. */
+    boolean replaceLastDenial(NyalaException denial) {
+        boolean isNew = !denial.equals(lastDenial);
+        lastDenial = denial;
+        return isNew;
     }
 
     /** Returns the group of the session's user when the current statement began. */

@@ -75,9 +75,9 @@ final class StatementAudit {
         }
     }
 
-    /** Records error if it is a denial. */
+    /** Records error if it is a denial, unless an inner statement has done so, as the query of DECLARE does. */
     void recordError(NyalaException error) {
-        if (error.hasKind(ErrorKind.DENIAL)) {
+        if (error.hasKind(ErrorKind.DENIAL) && session.replaceLastDenial(error)) {
             session.getServices()
                     .auditLog()
                     .recordEvent(

@@ -31,11 +31,11 @@ record CatalogFunctions(CatalogView catalog) {
         if (name.equals("row_security_active")) {
             return new PrivilegeFunctions(catalog).isRowSecurityActive(arguments.getFirst());
         }
-        if (name.equals("$size_in_view")) {
+        if (name.equals("$call_in_view")) {
             List<Integer> ownerIds = ((List<?>) arguments.getFirst())
                     .stream().map(id -> ((Long) id).intValue()).toList();
             return new CatalogFunctions(catalog.withViewOwners(ownerIds))
-                    .invokeFunction((String) arguments.get(1), arguments.subList(2, 3));
+                    .invokeFunction((String) arguments.get(1), arguments.subList(2, arguments.size()));
         }
         if (arguments.isEmpty()) {
             return invokeWithoutArgument(name);
@@ -152,6 +152,23 @@ record CatalogFunctions(CatalogView catalog) {
         return LoadLabels.hasLabelOrMarker(catalog.getSnapshot(), tableId, label);
     }
 
+    /** NULL for a view whose owner may not know the number would make the producer start again. */
+    private @Nullable Long findProducerSequence(String producerId) {
+        int userId = catalog.getSessionRole().id();
+        if (!catalog.getViewers()
+                .allMatch(roleId -> roleId == catalog.getRole().id()
+                        || catalog.getSnapshot().hasRole(roleId, userId))) {
+            throw new NyalaException(
+                    SqlState.INSUFFICIENT_PRIVILEGE,
+                    "a view of another role cannot call producer_sequence for user \""
+                            + catalog.getSessionRole().name() + "\"");
+        }
+        return ProducerSequences.findSequence(catalog.getSnapshot(), userId, producerId).stream()
+                .boxed()
+                .findFirst()
+                .orElse(null);
+    }
+
     private @Nullable Object invokeWithText(String name, String text, List<Object> arguments) {
         ObjectNames names = new ObjectNames(catalog);
         SessionSettings settings = catalog.getEnvironment().settings();
@@ -177,13 +194,7 @@ record CatalogFunctions(CatalogView catalog) {
             case "pg_get_expr" -> DumpedDefinitions.getExpression(catalog, text);
             case "pg_get_viewdef" -> names.getRelation(text).formatViewStatement(catalog);
             case "pg_database_size" -> getDatabaseSize();
-            case "producer_sequence" ->
-                ProducerSequences.findSequence(
-                                catalog.getSnapshot(), catalog.getSessionRole().id(), text)
-                        .stream()
-                        .boxed()
-                        .findFirst()
-                        .orElse(null);
+            case "producer_sequence" -> findProducerSequence(text);
             case "current_setting" ->
                 Objects.equals(arguments.getLast(), true)
                                 && settings.findValue(text).isEmpty()

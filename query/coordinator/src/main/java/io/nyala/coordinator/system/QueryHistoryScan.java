@@ -10,7 +10,6 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
-import io.nyala.plan.VisibleKey;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,15 +77,9 @@ final class QueryHistoryScan {
                                     output.type()));
         }
         PlanNode result = new PlanNode.Project(rows, emptyScan.outputs(), values);
-        // The partition key is the date, and /metrics shows everyone when statements run.
         return isSuperuser
                 ? result
-                : new PlanNode.SecurityBarrier(
-                        result,
-                        table.getName(),
-                        BarrierPruning.DEFERRED,
-                        VisibleKey.findKeys(result, _ -> true),
-                        false);
+                : new PlanNode.SecurityBarrier(result, table.getName(), BarrierPruning.DEFERRED, Set.of(), false);
     }
 
     private static Expression createEquality(Map<String, Expression> columnsByName, String name, long value) {

@@ -107,7 +107,7 @@ public enum FunctionFamily {
             format_type to_regclass to_regtype to_regnamespace pg_get_userbyid pg_table_is_visible pg_type_is_visible \
             pg_get_viewdef pg_table_size pg_relation_size pg_total_relation_size pg_database_size has_table_privilege \
             has_any_column_privilege has_schema_privilege has_database_privilege has_column_privilege pg_has_role \
-            row_security_active $size_in_view \
+            row_security_active $call_in_view \
             pg_get_expr pg_get_constraintdef pg_get_ruledef pg_get_triggerdef pg_get_indexdef pg_get_serial_sequence \
             pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef pg_get_function_sqlbody \
             pg_get_statisticsobjdef pg_get_statisticsobjdef_columns pg_get_partkeydef pg_tablespace_location \

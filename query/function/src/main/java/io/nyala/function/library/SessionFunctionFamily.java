@@ -135,10 +135,12 @@ final class SessionFunctionFamily {
         declareDelegate(
                 "pg_table_size pg_relation_size pg_total_relation_size(regclass) int8",
                 "The bytes of one replica of a table's files.");
-        declareDelegate(
-                        "$size_in_view(int4[], text, N) int8 for regclass name oid",
-                        "The named size function, as the roles with these ids may see it too.")
-                .markInternal();
+        for (String signature : List.of("N) int8 for regclass name oid text", "regclass, text) bool")) {
+            declareDelegate(
+                            "$call_in_view(int4[], text, " + signature,
+                            "The named function, as the roles with these ids may see its result too.")
+                    .markInternal();
+        }
         declareDelegate("pg_database_size(N) int8 for name oid", "The bytes of one replica of all tables.");
     }
 

@@ -9,6 +9,7 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
+import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.optimizer.KeyQuery;
@@ -352,9 +353,25 @@ public final class KeyQueryPlanner {
 
     /** Whether a separate query would get the same rows from source as the statement does. */
     private boolean isRepeatable(PlanNode source) {
-        return listPlans(source).stream().allMatch(PlanProperties::isDeterministic)
+        return listPlans(source).stream()
+                        .map(KeyQueryPlanner::removePolicyChecks)
+                        .allMatch(PlanProperties::isDeterministic)
                 && !state.readsWorkTable(source)
                 && !containsNode(source, VirtualScan.class::isInstance);
+    }
+
+    /** The check of a new row is volatile only to stay in its place. It fails for the same rows in each query. */
+    private static PlanNode removePolicyChecks(PlanNode root) {
+        return PlanTraversal.rewriteBottomUp(
+                root,
+                node -> ExpressionRewrites.rewriteExpressions(
+                        node,
+                        expression -> Expressions.rewriteBottomUp(
+                                expression,
+                                operand -> operand instanceof Expression.Call call
+                                                && call.name().equals("$policy_violation")
+                                        ? Literal.TRUE
+                                        : operand)));
     }
 
     private boolean containsNode(PlanNode root, Predicate<PlanNode> predicate) {

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -143,10 +144,16 @@ final class OidcIssuer implements IdentityProvider {
         try {
             URI configurationUrl =
                     URI.create(issuer.toString().replaceFirst("/?$", "/.well-known/openid-configuration"));
-            URI keysUrl = JSONObjectUtils.getURI(
-                    JSONObjectUtils.parse(
-                            retriever.retrieveResource(configurationUrl.toURL()).getContent()),
-                    "jwks_uri");
+            Map<String, Object> configuration = JSONObjectUtils.parse(
+                    retriever.retrieveResource(configurationUrl.toURL()).getContent());
+            String namedIssuer = JSONObjectUtils.getString(configuration, "issuer");
+            // Section 4.3 of OpenID Connect Discovery 1.0: the keys of another issuer must not verify this one's
+            // tokens.
+            if (namedIssuer != null && !namedIssuer.equals(issuer.toString())) {
+                throw new IOException(
+                        configurationUrl + " names the issuer " + namedIssuer + ", but oidc-issuer is " + issuer);
+            }
+            URI keysUrl = JSONObjectUtils.getURI(configuration, "jwks_uri");
             if (keysUrl == null) {
                 throw new IOException(configurationUrl + " has no jwks_uri");
             }

@@ -240,6 +240,92 @@ class AccessPathTest extends ClientTestBase {
     }
 
     @Test
+    void deniedCursorHasOneAuditRecord() throws SQLException {
+        assertFails(kim, "DECLARE denied CURSOR WITH HOLD FOR TABLE bids", "42501");
+        try (Connection simple =
+                openConnection(1, Map.of("user", kimName, "password", PASSWORD, "preferQueryMode", "simple"))) {
+            assertFails(simple, "DECLARE denied CURSOR WITH HOLD FOR TABLE bids", "42501");
+        }
+        assertFails(kim, "TABLE bids", "42501");
+
+        // A worker's records are loaded in their order.
+        String sql = "SELECT text FROM system.audit_log WHERE event = 'denial' AND user_name = '" + kimName + "'";
+        Await.waitUntil(
+                "the audit log has the last denial",
+                Duration.ofSeconds(90),
+                () -> query(sql).contains("TABLE bids"));
+        assertThat(query(sql)).hasSize(3);
+    }
+
+    @Test
+    void viewShowsOnlyTheLabelsAndProducersThatItsOwnerMaySee() throws SQLException {
+        String labelSql = "SELECT has_load_label('" + schemaName + ".bids', 'monday')";
+        String producerSql = "SELECT producer_sequence('" + schemaName + "')";
+        query(kim, "CREATE VIEW labels AS " + labelSql + "; CREATE VIEW producers AS " + producerSql);
+        execute("CREATE VIEW shared_producers AS " + producerSql, "GRANT SELECT ON shared_producers TO " + kimName);
+
+        assertFails("CREATE MATERIALIZED VIEW copied AS TABLE labels", "42501");
+        assertFails("CREATE MATERIALIZED VIEW copied AS TABLE producers", "42501");
+
+        execute("GRANT INSERT ON bids TO " + kimName);
+        query(kim, "SET producer_id = '" + schemaName + "'; SET producer_sequence = 7");
+        query(kim, "INSERT INTO bids VALUES (2, 'own')");
+        assertThat(query("TABLE labels")).containsExactly("f");
+        assertThat(query(kim, "TABLE producers UNION ALL TABLE shared_producers"))
+                .containsExactly("7", "7");
+        assertThat(query("SELECT pg_get_viewdef('labels')").getFirst()).contains("has_load_label");
+    }
+
+    @Test
+    void conditionsOfAReaderSkipNoQueryHistory() throws SQLException {
+        Await.waitUntil(
+                "the history has a table",
+                Duration.ofSeconds(90),
+                () -> !query("SELECT 1 FROM system.query_history LIMIT 1").isEmpty());
+
+        assertThat(
+                        query(
+                                kim,
+                                "EXPLAIN SELECT 1 FROM system.query_history WHERE text > 'guess' AND start_time > '2026-01-01'"))
+                .filteredOn(line -> line.contains("Scan query_history"))
+                .singleElement()
+                .asString()
+                .contains("role_id")
+                .doesNotContain("guess", "start_time >");
+    }
+
+    @Test
+    void repeatableReadAppliesTheLossOfAFunction() throws SQLException {
+        query(kim, "CREATE FUNCTION get_one() RETURNS int RETURN 1");
+        query(kim, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT get_one()");
+        execute("CREATE FUNCTION get_two() RETURNS int RETURN 2");
+        assertThat(query(kim, "SELECT get_one()")).containsExactly("1");
+
+        execute("ALTER FUNCTION get_one OWNER TO admin");
+
+        assertFails(kim, "SELECT get_one()", "40001");
+    }
+
+    @Test
+    void upsertUnderAPolicySearchesOnlyItsPartitions() throws SQLException {
+        execute(
+                "CREATE TABLE cards (tenant int, id int, code int, PRIMARY KEY (tenant, id)) PARTITIONED BY (tenant)",
+                "INSERT INTO cards SELECT least(n, 2), n, 0 FROM generate_series(1, 5000) n",
+                "CREATE POLICY own ON cards USING (tenant = 1)",
+                "ALTER TABLE cards ENABLE ROW LEVEL SECURITY",
+                "GRANT ALL ON cards TO " + kimName);
+        query(kim, "SET disabled_optimizer_rules = 'check_benefits'");
+        String sql = "INSERT INTO " + schemaName
+                + ".cards VALUES (1, 1, 1), (1, 7, 1) ON CONFLICT (tenant, id) DO UPDATE SET code = 1";
+
+        query(kim, sql);
+
+        assertThat(Long.parseLong(query("SELECT scanned_row_count FROM system.queries WHERE text = '" + sql + "'")
+                        .getFirst()))
+                .isBetween(1L, 100L);
+    }
+
+    @Test
     void auditRecordNamesEveryObjectOfAChange() throws SQLException, IOException {
         String groupName = schemaName + "_group";
         execute("CREATE ROLE " + groupName);

@@ -3,13 +3,13 @@ package io.nyala.testing.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.testing.harness.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,32 +165,36 @@ class StoredDefinitionTest extends ClientTestBase {
         assertFails("TABLE shipments", sqlState);
     }
 
-    @Test
-    @KnownBug(id = "security-922", failure = "the reader's rows after both tables are restored")
-    void policyThatIsRestoredBeforeItsRetypedTableRevealsNoRow() throws SQLException {
+    /** The policy reads limits and zones, and no step may let it divide by the rules of numeric. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE parcels; %1$s numeric(12,2); DROP TABLE limits; UNDROP TABLE parcels; UNDROP TABLE limits | 55000
+            DROP TABLE parcels, limits; UNDROP TABLE parcels; DROP TABLE parcels; UNDROP TABLE limits; %1$s numeric(12,2); UNDROP TABLE parcels | 55000
+            DROP TABLE parcels, zones; UNDROP TABLE parcels; SET ROLE %2$s; %1$s numeric(12,2); RESET ROLE; UNDROP TABLE zones | 55000
+            DROP TABLE parcels, zones; UNDROP TABLE parcels; ALTER TABLE parcels ALTER kg TYPE numeric(12,2); UNDROP TABLE zones | 55000
+            DROP TABLE parcels; %1$s bigint; DROP TABLE limits; UNDROP TABLE parcels; UNDROP TABLE limits |
+            DROP TABLE parcels, zones; UNDROP TABLE parcels; %1$s bigint; UNDROP TABLE zones |
+            DROP TABLE parcels; ALTER TABLE limits ALTER unused TYPE numeric(12,2); DROP TABLE limits; UNDROP TABLE parcels; UNDROP TABLE limits |
+            """)
+    void policyThatIsRestoredBeforeItsRetypedTableRevealsNoRow(String steps, @Nullable String expectedSqlState)
+            throws SQLException {
+        String readerName = schemaName + "_reader";
         execute("""
-            CREATE TABLE limits AS SELECT 3 AS kg;
+            CREATE TABLE limits AS SELECT 3 AS kg, 0 AS unused;
+            CREATE TABLE zones AS SELECT 1 AS id;
             CREATE TABLE parcels AS SELECT kg FROM generate_series(0, 1) kg;
-            CREATE POLICY light ON parcels USING (kg < (SELECT limits.kg / 2 FROM limits));
+            CREATE POLICY light ON parcels USING (kg < (SELECT limits.kg / 2 FROM limits, zones));
             ALTER TABLE parcels ENABLE ROW LEVEL SECURITY;
-            GRANT SELECT ON limits, parcels TO %s_reader""".formatted(schemaName), "SET ROLE " + schemaName + "_reader");
-        assertThat(query("TABLE parcels")).containsExactly("0");
+            ALTER TABLE limits OWNER TO %1$s;
+            GRANT SELECT ON zones, parcels TO %1$s""".formatted(readerName));
 
-        execute(
-                "RESET ROLE",
-                "DROP TABLE parcels",
-                "ALTER TABLE limits ALTER kg TYPE numeric(12,2)",
-                "DROP TABLE limits",
-                "UNDROP TABLE parcels",
-                "UNDROP TABLE limits",
-                "SET ROLE " + schemaName + "_reader");
-        try {
-            assertThat(query("TABLE parcels"))
-                    .as("the reader's rows after both tables are restored")
-                    .containsExactly("0");
-        } catch (SQLException e) {
-            // A policy with a missing dependency fails its readers, which reveals no row either.
-            assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("55000");
+        execute(steps.formatted("ALTER TABLE limits ALTER kg TYPE", readerName).split("; ", -1));
+
+        execute("SET ROLE " + readerName);
+        if (expectedSqlState == null) {
+            assertThat(query("TABLE parcels")).containsExactly("0");
+        } else {
+            assertFails("TABLE parcels", expectedSqlState).hasMessageContaining("policy \"light\"");
         }
     }
 

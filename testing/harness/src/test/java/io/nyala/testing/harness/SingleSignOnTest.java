@@ -308,6 +308,35 @@ class SingleSignOnTest {
     }
 
     @Test
+    void configurationOfAnotherIssuerIsRefused() throws Exception {
+        String aliasUrl = issuer.getUrl() + "-alias";
+        Map<String, String> flags = new HashMap<>(settings);
+        flags.put("oidc-issuer", aliasUrl);
+        IdentityProvider provider = IdentityProviders.createProviders(Settings.load(NodeRole.WORKER, null, flags))
+                .getFirst();
+        String token = issuer.signToken(issuer.createClaims("kim").issuer(aliasUrl));
+
+        assertThatThrownBy(() -> provider.verifyCredential("kim", token))
+                .hasStackTraceContaining("names the issuer " + issuer.getUrl());
+    }
+
+    @Test
+    void escapedSemicolonSeparatesNoGroups() throws Exception {
+        String groupDn = "cn=sales\\;north," + BASE_DN;
+        addUser("seller");
+        directory.add("dn: " + groupDn, "objectClass: groupOfNames", "member: uid=seller," + BASE_DN);
+        cluster.executeSql(
+                0,
+                "CREATE ROLE sellers; ALTER ROLE sellers SET external_groups = '" + groupDn
+                        + "; shop\\\\; CORP\\sales'");
+
+        assertRefused("fragment", issuer.signToken(issuer.createClaims("fragment", "north," + BASE_DN)), "28P01");
+        logIn("seller", "password-of-seller").close();
+        logIn("domain", issuer.signToken(issuer.createClaims("domain", "CORP\\sales")))
+                .close();
+    }
+
+    @Test
     void concurrentFirstLoginsAllSucceed() throws Exception {
         String token = issuer.signToken(issuer.createClaims("pool", "analysts"));
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -31,7 +31,9 @@ final class TokenIssuer implements AutoCloseable {
 
     TokenIssuer(SSLContext tlsContext) throws IOException, JOSEException {
         server.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
-        addDocument("/realm/.well-known/openid-configuration", "{\"jwks_uri\": \"" + url + "/keys\"}");
+        String configuration = "{\"issuer\": \"%1$s\", \"jwks_uri\": \"%1$s/keys\"}".formatted(url);
+        addDocument("/realm/.well-known/openid-configuration", configuration);
+        addDocument("/realm-alias/.well-known/openid-configuration", configuration);
         addDocument("/realm/keys", new JWKSet(key).toString());
         server.start();
     }

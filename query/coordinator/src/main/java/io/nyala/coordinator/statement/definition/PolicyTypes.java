@@ -11,6 +11,7 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.plan.PlanNode;
@@ -42,19 +43,41 @@ public final class PolicyTypes {
         changeAdder.accept(changes);
         for (Change change : changes) {
             if (change instanceof Change.AlterColumnType alter) {
-                RowPolicy.listAllPolicies(previousScope.getSnapshot())
-                        .forEach(policy -> checkPolicy(policy, alter, previousScope, context.getScope()));
+                for (RowPolicy policy : RowPolicy.listAllPolicies(previousScope.getSnapshot())) {
+                    if (policy.streamDependencies()
+                            .noneMatch(dependency -> dependency.relationId() == alter.tableId()
+                                    && dependency.columnIds().contains(alter.columnId()))) {
+                        continue;
+                    }
+                    if (policy.hasMissingDependency(previousScope.getSnapshot())) {
+                        suspendPolicy(
+                                        policy,
+                                        alter,
+                                        previousScope.getSnapshot(),
+                                        context.getScope().getSnapshot())
+                                .ifPresent(suspension -> changeAdder.accept(List.of(suspension)));
+                    } else {
+                        checkPolicy(policy, alter, previousScope, context.getScope());
+                    }
+                }
             }
         }
     }
 
+    /** A policy that awaits the UNDROP of another table cannot be analyzed, so it must not take effect again with a wider type. */
+    private static Optional<Change> suspendPolicy(
+            RowPolicy policy, Change.AlterColumnType alter, MetadataSnapshot previous, MetadataSnapshot snapshot) {
+        return hasRetypedColumn(
+                        List.of(alter.columnId()),
+                        previous.findTable(alter.tableId()).orElseThrow().getColumns(),
+                        snapshot.findTable(alter.tableId()).orElseThrow().getColumns())
+                ? Optional.of(
+                        new Change.ReplaceObject(policy.withMissingDependency().toObject()))
+                : Optional.empty();
+    }
+
     private static void checkPolicy(
             RowPolicy policy, Change.AlterColumnType alter, SnapshotScope previousScope, SnapshotScope scope) {
-        if (policy.streamDependencies()
-                .noneMatch(dependency -> dependency.relationId() == alter.tableId()
-                        && dependency.columnIds().contains(alter.columnId()))) {
-            return;
-        }
         Optional<List<String>> previousOperations = listOperations(policy, alter, previousScope);
         if (previousOperations.isPresent() && !previousOperations.equals(listOperations(policy, alter, scope))) {
             MetadataSnapshot snapshot = scope.getSnapshot();
@@ -170,31 +193,26 @@ public final class PolicyTypes {
     }
 
     /**
-     * Whether a table that policy reads has widened a column since version, other than to a longer integer or text. No statement
+     * Whether a table that policy reads, even a dropped one, has widened a column since version, other than to a longer integer or text. No statement
      * could check that against the policy of a dropped table.
      */
     static boolean readsRetypedColumn(MetadataSnapshot snapshot, RowPolicy policy, long version) {
+        TableHistory history = snapshot.getHistory();
         return policy.streamDependencies()
                 .filter(dependency -> dependency.relationId() != policy.tableId())
-                .anyMatch(dependency -> {
-                    TableMetadata table =
-                            snapshot.findTable(dependency.relationId()).orElse(null);
-                    return table != null
-                            && findVersion(snapshot, table, version).getColumns().stream()
-                                    .filter(column -> dependency.columnIds().contains(column.id()))
-                                    .anyMatch(column -> table.findColumn(column.id())
-                                            .filter(current -> !describeType(current.type())
-                                                    .equals(describeType(column.type())))
-                                            .isPresent());
-                });
+                .anyMatch(dependency -> hasRetypedColumn(
+                        dependency.columnIds(),
+                        history.findColumns(dependency.relationId(), version).orElse(List.of()),
+                        history.findColumns(dependency.relationId(), Long.MAX_VALUE)
+                                .orElse(List.of())));
     }
 
-    /** Returns table itself if version has expired, or if the table was dropped at that time too. */
-    private static TableMetadata findVersion(MetadataSnapshot snapshot, TableMetadata table, long version) {
-        try {
-            return snapshot.getHistory().getTable(table.getId(), version);
-        } catch (NyalaException _) {
-            return table;
-        }
+    private static boolean hasRetypedColumn(
+            List<Integer> columnIds, List<Column> previousColumns, List<Column> columns) {
+        return previousColumns.stream()
+                .filter(previous -> columnIds.contains(previous.id()))
+                .anyMatch(previous -> columns.stream()
+                        .anyMatch(column -> column.id() == previous.id()
+                                && !describeType(column.type()).equals(describeType(previous.type()))));
     }
 }
