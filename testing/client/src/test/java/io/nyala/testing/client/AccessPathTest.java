@@ -310,7 +310,7 @@ class AccessPathTest extends ClientTestBase {
     void upsertUnderAPolicySearchesOnlyItsPartitions() throws SQLException {
         execute(
                 "CREATE TABLE cards (tenant int, id int, code int, PRIMARY KEY (tenant, id)) PARTITIONED BY (tenant)",
-                "INSERT INTO cards SELECT least(n, 2), n, 0 FROM generate_series(1, 5000) n",
+                "INSERT INTO cards SELECT least(n, 2), n, 0 FROM generate_series(1, 100000) n",
                 "CREATE POLICY own ON cards USING (tenant = 1)",
                 "ALTER TABLE cards ENABLE ROW LEVEL SECURITY",
                 "GRANT ALL ON cards TO " + kimName);
