@@ -80,6 +80,10 @@ public final class SystemLogService implements AutoCloseable {
         transport.registerHandler(LOAD_SENDER_SEGMENTS, message -> {
             LogRequest request = message.parsePayload(LogRequest.parser());
             SystemLog log = getRecorder(request).getLog();
+            if (request.getLoadsAllWorkers() && !services.metadata().isCatalogReachable()) {
+                // Otherwise the rounds of a long outage would queue up.
+                throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "this worker cannot reach the catalog either");
+            }
             String senderName = message.getSender().name();
             loadExecutor.execute(() -> ServiceSteps.runStep(
                     () -> message.respond(
@@ -143,22 +147,30 @@ public final class SystemLogService implements AutoCloseable {
         }
     }
 
-    /** The cause of a failure may be this worker's own disk. */
+    /** The cause of a failure may be this worker's own disk, or its own connection to the catalog. */
     private void runOrDelegateRound(SystemLog log) throws IOException {
+        if (!services.metadata().isCatalogReachable()) {
+            delegateRound(log);
+            return;
+        }
         try {
             runRound(log);
         } catch (IOException | RuntimeException e) {
-            List<WorkerInfo> peers = listLoaders();
-            if (!peers.isEmpty()) {
-                LogRequest request = LogRequest.newBuilder()
-                        .setLogName(log.name())
-                        .setLoadsAllWorkers(true)
-                        .build();
-                var _ = peers.get(ThreadLocalRandom.current().nextInt(peers.size()))
-                        .getConnection(transport, Lane.BULK)
-                        .request(LOAD_SENDER_SEGMENTS, request, LogWatermarks.parser(), LOAD_TIMEOUT);
-            }
+            delegateRound(log);
             throw e;
+        }
+    }
+
+    private void delegateRound(SystemLog log) {
+        List<WorkerInfo> peers = listPeers();
+        if (!peers.isEmpty()) {
+            LogRequest request = LogRequest.newBuilder()
+                    .setLogName(log.name())
+                    .setLoadsAllWorkers(true)
+                    .build();
+            var _ = peers.get(ThreadLocalRandom.current().nextInt(peers.size()))
+                    .getConnection(transport, Lane.BULK)
+                    .request(LOAD_SENDER_SEGMENTS, request, LogWatermarks.parser(), LOAD_TIMEOUT);
         }
     }
 
@@ -224,13 +236,15 @@ public final class SystemLogService implements AutoCloseable {
 
     /** Returns the other workers that can commit, as far as this one knows. */
     private List<WorkerInfo> listLoaders() {
+        // The catalog may have closed its connection to a removed worker.
+        return isRemoved() || services.metadata().isCatalogReachable() ? listPeers() : List.of();
+    }
+
+    private List<WorkerInfo> listPeers() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         String localName = transport.getLocalIdentity().name();
-        // The catalog may have closed its connection to a removed worker.
-        boolean isRemoved = isRemoved();
         return services.membership().getView().getAvailableWorkers().stream()
                 .filter(worker -> snapshot.hasFeature(Feature.SYSTEM_LOGS)
-                        && (isRemoved || services.metadata().isCatalogReachable())
                         && !worker.name().equals(localName)
                         && snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
                 .toList();
@@ -252,7 +266,6 @@ public final class SystemLogService implements AutoCloseable {
                 && workers.get((int) (turn % workers.size()))
                         .name()
                         .equals(transport.getLocalIdentity().name())
-                && services.metadata().isCatalogReachable()
                 && services.metadata().getSnapshot().hasFeature(Feature.SYSTEM_LOGS);
     }
 

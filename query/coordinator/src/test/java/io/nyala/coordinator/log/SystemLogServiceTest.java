@@ -21,13 +21,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SystemLogServiceTest {
+    enum Fault {
+        NONE,
+        FAILED_DISK,
+        UNREACHABLE_CATALOG
+    }
+
     /** Worker b never takes a turn of its own, since its interval does not end. Only a whole round reads worker c. */
-    @Test
-    void nextWorkerRunsTheRoundOfACollectorThatFails(@TempDir Path root) throws IOException {
+    @ParameterizedTest
+    @EnumSource(names = {"FAILED_DISK", "UNREACHABLE_CATALOG"})
+    void nextWorkerRunsTheRoundOfACollectorThatFails(Fault fault, @TempDir Path root) throws IOException {
         try (NettyTransport first = NettyTransport.start(TransportConfig.forLoopback("a"));
                 NettyTransport second = NettyTransport.start(TransportConfig.forLoopback("b"));
                 NettyTransport third = NettyTransport.start(TransportConfig.forLoopback("c"))) {
@@ -43,22 +51,22 @@ class SystemLogServiceTest {
                 readerName.complete(message.getSender().name());
                 message.respond(LogRecords.getDefaultInstance());
             });
-            try (SystemLogService _ = startService(second, view, root.resolve("b"), Duration.ofDays(1), false);
-                    SystemLogService _ = startService(first, view, root.resolve("a"), Duration.ofMillis(20), true)) {
+            try (SystemLogService _ = startService(second, view, root.resolve("b"), Duration.ofDays(1), Fault.NONE);
+                    SystemLogService _ = startService(first, view, root.resolve("a"), Duration.ofMillis(20), fault)) {
                 assertThat(readerName).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("b");
             }
         }
     }
 
     private static SystemLogService startService(
-            NettyTransport transport, MembershipView view, Path directory, Duration interval, boolean isFailing)
+            NettyTransport transport, MembershipView view, Path directory, Duration interval, Fault fault)
             throws IOException {
         MetadataSnapshot snapshot = Snapshots.createEmpty();
         MetadataService metadata = createFake(MetadataService.class, (_, method, _) -> switch (method.getName()) {
             case "getSnapshot" -> snapshot;
-            case "isCatalogReachable" -> true;
+            case "isCatalogReachable" -> fault != Fault.UNREACHABLE_CATALOG;
             case "getFencedSnapshot" ->
-                isFailing
+                fault == Fault.FAILED_DISK
                         ? CompletableFuture.failedFuture(new NyalaException(SqlState.IO_ERROR, "the disk has failed"))
                         : CompletableFuture.completedFuture(snapshot);
             default -> throw new AssertionError("unexpected call of " + method);

@@ -36,9 +36,10 @@ class LabelSourceTest extends ClientTestBase {
     /** The digest of s covers hidden rows, which the reader's condition must therefore not select. */
     @Test
     void repetitionDoesNotShowWhetherAHiddenRowMatches() throws SQLException {
-        execute("CREATE TABLE admitted AS SELECT 1 n; GRANT SELECT ON admitted TO PUBLIC");
-        readSourceUnderPolicy("n IN (SELECT n FROM admitted)");
-        String sql = "UPDATE t SET v = v + (SELECT count(*) FROM s WHERE v > %d)";
+        readSourceUnderPolicy("false");
+        execute(
+                "CREATE VIEW joined AS SELECT * FROM s JOIN (VALUES (1), (2)) admitted (n) USING (n); GRANT SELECT ON joined TO PUBLIC");
+        String sql = "UPDATE t SET v = v + (SELECT count(*) FROM joined WHERE v > %d)";
         for (int guess : List.of(6999, 7000, 6999, 7000)) {
             query(labelled, "SET load_label = '" + guess + "'");
             query(labelled, sql.formatted(guess));
