@@ -6,7 +6,7 @@
 
 **Cause.** The conflict target did not count as a read of the table, and an inserted row was checked only with `RETURNING`.
 
-**Fix.** The target reads the key, and an upsert that reads checks its inserted rows too. PostgreSQL also checks a proposed row that conflicts and is not stored; this does not.
+**Fix.** The target reads the key, and an upsert that reads checks its inserted rows too. [security-1065](security-1065-upsert-differs-from-postgres.md) added the proposed rows that conflict.
 
 **Cost.** None.
 

@@ -12,7 +12,7 @@ The same mistake was in three more paths:
 | Path | Now |
 |---|---|
 | An index also covers hidden partitions, and a lookup is slower if it finds its key there | `DisableHiddenIndexes` turns the table's indexes off for the statement |
-| The search for a new primary key, by a role that cannot read all keys | It scans all keys of the partitions that the statement writes |
+| The search for a new primary key, by a role that cannot read all keys | It scans all keys of the partitions that the statement writes. An upsert skips partitions only through a key query, which `DO NOTHING` and small tables do not get |
 | A load label's digest of a source scan ran without a barrier. Below a join it covered the hidden rows that the reader's conditions selected, so 42710 for a repetition showed whether a new hidden row matched | The reader's conditions apply above a barrier, and not at all if the scan emits hidden rows |
 
 **Rejected.** Pruning by every partition key, as in 0.4: a reader could bisect the names of hidden partitions. Widening a condition on a date key to 32 days would keep "the last week" cheap, but shows which of those periods have hidden rows.
@@ -38,11 +38,13 @@ The first version of the fix kept the indexes, and the third row then had 1,702 
 | Top 10 | 7.3, 9.0 | 9.0, 69.9 | 12.9, 72.9 |
 | Top 10 of one day | 4.5, 4.0 | 5.6, 34.5 | 7.0, 35.7 |
 
-The last two columns grow with the table, and so does an `INSERT` of one key by a role without `SELECT`: 7.9 ms before, 25.2 after. Such lookups now count as whole scans for `max_scanned_bytes`.
+The last two columns grow with the table, and so does an `INSERT` of one key by a role without `SELECT`: 7.9 ms before, 25.2 after. A role's queries of `system.query_history` scan all its days. Such lookups now count as whole scans for `max_scanned_bytes`.
 A labelled statement over a view or policy with a join is no repetition once any row of the view's tables that its scans emit has changed, nor if 0.5 recorded its label with a condition of the reader. It fails with 42710.
 
 **Left.** The time still depends on the number of hidden rows, and for a keyed write on the size of its partitions.
 
 **Tests.** `AccessPathTest.workOfAStatementDoesNotDependOnTheBoundsOfHiddenRows` was the `@KnownBug` test. `SecurityBarrierTest` and `ViewSecurityTest` again require that a condition on an ordinary column does not reach the scan,
 and now also one on a hidden partition key. `RowPolicyTest.keyCheckRevealsNoBoundOfHiddenKeys` and `LabelSourceTest.repetitionDoesNotShowWhetherAHiddenRowMatches` cover the other paths.
+The changed cases of the last three classes failed on the code before the fix. Those of `SecurityBarrierTest` use the new types, and never ran without it.
+`AccessPathTest.upsertUnderAPolicySearchesOnlyItsPartitions` shows that the check of a policy no longer prevents a key query.
 Tests that expect pruning now grant the partition key, or use a policy on it: five of `ViewSecurityTest`, two of `RowPolicyTest` and one of `JoinRollupTest`.

@@ -6,6 +6,6 @@
 
 **Cause.** A catalog function is evaluated with the session's catalog, and does not know the view that called it.
 
-**Fix.** Inside a view the four size functions are bound to `$size_in_view`, which takes the owners' ids. Other functions still run with the reader's privileges, as in PostgreSQL. That costs nothing.
+**Fix.** Inside a view the four size functions are bound to `$call_in_view`, which takes the owners' ids. Other functions still run with the reader's privileges, as in PostgreSQL. That costs nothing.
 
 **Test.** `AccessPathTest.viewShowsOnlyTheSizeThatItsOwnerMaySee`.
