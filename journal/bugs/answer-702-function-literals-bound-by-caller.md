@@ -11,7 +11,8 @@ statement evaluates in a quoted body. A dump keeps the form, and prints the valu
 
 **Functions of 0.5.** The two forms have the same stored bytes and different answers in PostgreSQL, so no rule gives its answer for both. The rule that was chosen makes all uses agree.
 When the cluster reaches level 7, `FormerFunctions` appends to each such function the values that its views and policies have recorded, and every call then uses them. That is the meaning of
-`RETURN`, the form in which 0.5 printed every function. A literal that no caller has recorded, and `'now'` or `'today'`, is read by each statement, also through a view.
+`RETURN`, the form in which 0.5 printed every function. A literal that no caller has recorded, and `'now'` or `'today'`, is read by each statement, also through a view. A direct call also looks up a name
+whose recorded object has been dropped; the first version failed it with 42P01.
 
 If callers disagree, a policy wins, then a view of the function's owner, then the oldest. A policy always keeps a value that it has recorded, so neither the upgrade nor `SET TimeZone` moves its bound.
 

@@ -119,6 +119,25 @@ class FormerDefinitionTest {
     }
 
     @Test
+    void directCallFindsATableThatReplacedTheOneOfItsView() {
+        long droppedId = VIEW_ID + 1;
+        createFunction(FUNCTION_ID, "get_time", "to_timestamp('depot'::regclass::oid::bigint)", Map.of());
+        createView(defineCaller(
+                "get_time",
+                FUNCTION_ID,
+                new ViewBindings.TypedText(
+                        "depot", DataType.of(TypeKind.REGCLASS).getOid()),
+                droppedId));
+        raiseFeatureLevel();
+        assertThat(new Analyzer(createContext("UTC"))
+                        .analyzeQuery(SqlParser.parseQuery("SELECT get_time()"))
+                        .root()
+                        .toString())
+                .contains("depot")
+                .doesNotContain(Long.toString(droppedId));
+    }
+
+    @Test
     void upgradeMovesTheBoundOfNoPolicy() {
         ViewMetadata view = createCallingView("1970-01-01", 1);
         ViewMetadata olderPolicy = createCallingPolicy(VIEW_ID + 1, TOKYO_EPOCH_MICROS);
@@ -216,11 +235,20 @@ class FormerDefinitionTest {
     }
 
     private ViewDefinition defineCaller(String functionName, int functionId, String literal, long recordedMicros) {
+        return defineCaller(
+                functionName,
+                functionId,
+                new ViewBindings.TypedText(literal, DataType.TIMESTAMPTZ.getOid()),
+                recordedMicros);
+    }
+
+    private ViewDefinition defineCaller(
+            String functionName, int functionId, ViewBindings.TypedText literal, long recordedValue) {
         ViewBindings bindings = ViewBindings.create(
                 snapshot,
                 List.of(),
                 _ -> true,
-                Map.of(new ViewBindings.TypedText(literal, DataType.TIMESTAMPTZ.getOid()), recordedMicros),
+                Map.of(literal, recordedValue),
                 Map.of(functionName, List.of(functionId)));
         return new ViewDefinition(
                 "SELECT " + functionName + "()",

@@ -31,7 +31,6 @@ import io.nyala.vector.codec.ValueCodec;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.time.ZoneOffset;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +126,11 @@ public final class LiteralBinder {
         if (function.bodyForm() != SqlFunction.BodyForm.UNRECORDED) {
             return functionBinder;
         } else if (scope.views().isEmpty()) {
-            return functionBinder
+            // Release 0.5 looked a name up at each direct call, so the drop of the object that a view has recorded must
+            // not fail one.
+            return new LiteralBinder(cast -> namesDroppedObject(function.literalValues(), cast, context.snapshot())
+                            ? null
+                            : functionBinder.valueFinder.apply(cast))
                     .withFallback(
                             scope.state().readsRows() ? NONE : scope.state().getLiteralBinder())
                     .withoutClock();
@@ -183,24 +186,34 @@ public final class LiteralBinder {
     /** Throws if the value names a relation or schema that has been dropped, whose OID would silently match nothing. */
     private static @Nullable Object findRecordedValue(
             Map<TypedText, Object> values, Cast cast, AnalysisContext context) {
+        if (namesDroppedObject(values, cast, context.snapshot())) {
+            boolean isSchema = getScalarKind(cast) == TypeKind.REGNAMESPACE;
+            throw new NyalaException(
+                            isSchema ? SqlState.INVALID_SCHEMA_NAME : SqlState.UNDEFINED_TABLE,
+                            "the %s that the literal '%s' named has been dropped"
+                                    .formatted(
+                                            isSchema ? "schema" : "relation",
+                                            getTypedText(cast).text()))
+                    .withHint("Define the view, policy or function that has the literal again.");
+        }
+        return values.get(getTypedText(cast));
+    }
+
+    /** An OID that the literal spells as a number names no object. */
+    private static boolean namesDroppedObject(Map<TypedText, Object> values, Cast cast, MetadataSnapshot snapshot) {
+        if (getScalarKind(cast) != TypeKind.REGCLASS && getScalarKind(cast) != TypeKind.REGNAMESPACE) {
+            return false;
+        }
         TypedText literal = getTypedText(cast);
         Object value = values.get(literal);
-        TypeKind kind = (cast.type().kind() == TypeKind.ARRAY ? cast.type().getElementType() : cast.type()).kind();
-        if (kind != TypeKind.REGCLASS && kind != TypeKind.REGNAMESPACE) {
-            return value;
-        }
         List<String> words = List.of(literal.text().split("\\W+", -1));
-        for (Object element : value instanceof List<?> elements ? elements : Collections.singletonList(value)) {
-            if (element instanceof Long oid && !words.contains(oid.toString()) && isDropped(context.snapshot(), oid)) {
-                boolean isSchema = kind == TypeKind.REGNAMESPACE;
-                throw new NyalaException(
-                                isSchema ? SqlState.INVALID_SCHEMA_NAME : SqlState.UNDEFINED_TABLE,
-                                "the %s that the literal '%s' named has been dropped"
-                                        .formatted(isSchema ? "schema" : "relation", literal.text()))
-                        .withHint("Define the view, policy or function that has the literal again.");
-            }
-        }
-        return value;
+        return (value instanceof List<?> elements ? elements.stream() : Stream.ofNullable(value))
+                .anyMatch(element ->
+                        element instanceof Long oid && !words.contains(oid.toString()) && isDropped(snapshot, oid));
+    }
+
+    private static TypeKind getScalarKind(Cast cast) {
+        return (cast.type().kind() == TypeKind.ARRAY ? cast.type().getElementType() : cast.type()).kind();
     }
 
     private static boolean isDropped(MetadataSnapshot snapshot, long oid) {
