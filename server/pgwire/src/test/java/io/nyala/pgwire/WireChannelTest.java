@@ -131,7 +131,7 @@ class WireChannelTest {
         CompletableFuture<Void> clientRead = new CompletableFuture<>();
         WireChannel blockedChannel = createChannel(new ByteArrayOutputStream() {
             @Override
-            public void write(byte[] bytes, int offset, int length) {
+            public synchronized void write(byte[] bytes, int offset, int length) {
                 writeStart.complete(null);
                 clientRead.join();
             }

@@ -116,7 +116,7 @@ class ImportMembershipTest {
             boolean isReturnedAtRemoval = Files.exists(source);
 
             // The remedy. The start fails if the worker has exited before it is seen to serve.
-            catchThrowable(() -> cluster.nodes().startNodes(cluster.getName(0)));
+            var _ = catchThrowable(() -> cluster.nodes().startNodes(cluster.getName(0)));
             waitUntil("the removed worker has returned the source at its next start", () -> Files.exists(source));
             assertThat(isReturnedAtRemoval)
                     .as("the source on the stopped worker")
