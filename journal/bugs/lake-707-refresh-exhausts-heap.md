@@ -15,8 +15,12 @@
 | Iceberg, 400 columns, 142,000 files; 260,000 files | 54 s; 54000 after 23 s |
 | A tree of 140,000 files; of 700,000 | 74 s; 54000 after 26 s |
 | 128 footers of 3.4 MB, and then seven scans at once | 54 s; all right |
-| 1,280 footers of 4.6 MB | Still running at a `statement_timeout` of 120 s, which ended it |
+| 1,280 footers of 4.6 MB | 333 s, and 198 s for a scan. Such footers are parsed one at a time, so a `statement_timeout` of 120 s ends it. No other session was measured in that run |
 
-**Test.** `ForeignValuesTest.largeFootersFitTheHeap` and `IcebergEntriesTest.metricsOfAWideTableFitTheHeap` failed before the fix. `AddedFileReservationTest` covers the limit.
+**Test.** `ForeignValuesTest.largeFootersFitTheHeap` and `IcebergEntriesTest.metricsOfAWideTableFitTheHeap` failed before the fix. `AddedFileReservationTest` covers the limit. One of the two cases of `ColdScanTest.keepsFewFilesWithLargeFootersOpen` failed without the budget of a scan. No test covers the sharing of evicted footers.
 
-**Cost.** Manifests with new files are read twice. The footers that running scans hold after they are parsed count against no budget.
+**The footers of running scans.** A scan opened up to 128 files ahead, and each kept its footer. One slow scan of 100 footers of 4.6 MB ended a worker with a heap of 300 MB; it now takes 41 s.
+`ScanQueue` opens files ahead only while their footers fit 1/64 of the heap. The first 16 are opened before any size is known, and those that do not fit are closed and opened again later.
+Loaded footers count toward the need for a permit, which bounds the sum over all queries. Pieces and queries share a footer that the cache has evicted. A budget for which opens wait was rejected: later pieces would hold what the first one needs.
+
+**Cost.** Manifests with new files are read twice. A scan with large footers reads less ahead, and may parse up to 15 of them twice.

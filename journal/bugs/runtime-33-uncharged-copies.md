@@ -1,4 +1,4 @@
-# runtime-33: concurrent statements with very long values can fill the heap (open)
+# runtime-33: concurrent statements with very long values filled the heap
 
 **Found by** a model developer, as the remainder of [runtime-3](runtime-3-uncharged-session-memory.md).
 
@@ -23,12 +23,18 @@ A session that meets a full heap while it sends rows cannot be restarted.
 **A failed attempt.** It charged the unwritten batches to the quota `results`, wrote them in chunks of 1 MiB without the full copy, and kept the newline after a long value
 from doubling an `OutputBuffer`. Still 8 of 360 exports failed with "Java heap space", in four of five runs; the one run without the change had 1 of 72. It was not kept.
 
-Those failures were not traced. From reading the code, a quota's charge makes nobody wait, and a short query that has grown gets a permit for 0 bytes of state
-(`PermitServer.admitGrownQuery`). So several such queries still run at once, and their copies can fill the heap while a session sends. Sizing that permit by the
-query's largest batch remains to be tried.
+Those failures were not traced. From reading the code, a quota's charge makes nobody wait, and a short query that had grown got a permit for 0 bytes of state.
+So several such queries still ran at once. After the bounds of [runtime-707](runtime-707-unbounded-running-queries.md), the test passed in ten runs of ten, but 2 of 48 exports still failed on heaps of 300 MB.
 
-**After the bounds of [runtime-707](runtime-707-unbounded-running-queries.md).** The test passed in ten runs of ten, nine of them on four cores. Those bounds make a query wait for its unwritten batches, but the copies
-in scans and exchanges are still uncharged, and the earlier code was not run on the same cores. So this stays open.
+**Fix.** Each query thread could allocate such a page before anything counted it, and a coordinator could receive one from every holder. So a scan now stops before it reads a page above 1/16 of the pool and 8 MiB.
+The query starts again with permits on its workers, the coordinator included, which add four times the page's size, up to half of the pool. The permits that [runtime-900](runtime-900-burst-on-the-holders-of-one-file.md) sizes were not enough: they come after the allocation.
 
-**Test.** `KnownOverloadBugsTest.concurrentExportsOfALongValueWaitForMemory`, marked as intermittent. In its one run it failed at the stated assertion, with
-"GC overhead limit exceeded". A first version, with one worker, 512 MiB and 16 sessions, passed.
+| 48 exports in 24 sessions, heaps of 300 MB, one run each | Failed | Total, s | Collections, s |
+|---|--:|--:|--:|
+| Before | 2 | 29.2 | 20.8 |
+| After | 0 | 11.9 | 7.0 |
+
+**Cost.** Such a query always restarts once, also on an idle cluster and however late it meets the page, and can then wait for large queries. That includes other programs' files with such pages.
+With `max_query_attempts = 1` nothing changes. The copies of a computed value are still not covered; 24 concurrent exports of one of 22 MB passed in one run.
+
+**Test.** `SessionHeapTest.concurrentExportsOfALongValueWaitForMemory`. It replaces an intermittent known-bug test, and first checks that one of two queries on the value waits. That check failed without the limit on pages.

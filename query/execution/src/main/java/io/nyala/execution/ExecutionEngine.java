@@ -61,6 +61,7 @@ public final class ExecutionEngine implements AutoCloseable {
                 scheduler.createQueue(share.owner(), share.isBackground(), share.delayNanos()),
                 memoryPool,
                 Math.min(config.queryMemoryLimitBytes(), share.memoryLimitBytes()),
+                share.maxPageBytes(),
                 spillSpaceFactory,
                 runningQueries::remove);
         runningQueries.add(query);

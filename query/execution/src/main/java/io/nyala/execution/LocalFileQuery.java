@@ -46,7 +46,7 @@ public record LocalFileQuery(ExecutionEngine engine, boolean isBackground, Runna
         QueryHandle query = engine.startQuery(
                 List.of(assignment),
                 new EvaluationContext(zone, 0, 0, SessionFunctions.UNAVAILABLE),
-                new QueryShare(ShareOwner.SYSTEM, isBackground, 0, Long.MAX_VALUE, Long.MAX_VALUE));
+                new QueryShare(ShareOwner.SYSTEM, isBackground, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE));
         Duration cpuLimit = BASE_CPU_LIMIT.plus(CPU_LIMIT_PER_ROW.multipliedBy(splits.stream()
                 .mapToLong(split -> split.file().getPhysicalRowCount())
                 .sum()));

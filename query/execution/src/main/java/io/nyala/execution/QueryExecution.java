@@ -39,11 +39,13 @@ final class QueryExecution implements QueryHandle {
             TaskScheduler.QueryQueue queue,
             MemoryPool memoryPool,
             long memoryLimitBytes,
+            long maxPageBytes,
             Function<Consumer<Throwable>, SpillSpace> spillSpaceFactory,
             Consumer<QueryExecution> endListener) {
         this.queue = queue;
         this.endListener = endListener;
         this.memory = memoryPool.registerQuery(queue.getOwner(), memoryLimitBytes, this::cancelQuery);
+        memory.getPageAllowance().setMaxPageBytes(maxPageBytes);
         this.spillSpace = spillSpaceFactory.apply(this::reportError);
     }
 

@@ -157,6 +157,11 @@ public final class ColumnReader {
         }
     }
 
+    /** Makes reading a page with more than maxPageBytes uncompressed bytes throw PageSizeException. */
+    public void setMaxPageBytes(long maxPageBytes) {
+        leaves.forEach(leaf -> leaf.buffers.maxPageBytes = maxPageBytes);
+    }
+
     /** Makes later row groups of a scalar column take the arrays of their vectors from pool. */
     public void setArrayPool(ArrayPool pool) {
         if (nestedReader == null) {

@@ -328,6 +328,9 @@ final class PageReader {
         checkFormat(
                 levelBytes >= 0 && levelBytes <= Math.min(sourceLength, targetLength),
                 "a page's levels exceed the page");
+        if (targetLength > buffers.maxPageBytes) {
+            throw new PageSizeException(targetLength, buffers.maxPageBytes);
+        }
         Range source = new Range(buffers.window.getBytes(), 0, 0);
         source = sourceLength == 0 ? source : loadRange(bodyPosition, sourceLength);
         if (verifiesCrc && header.isSetCrc()) {

@@ -17,6 +17,7 @@ final class ReadBuffers {
     /** Provides the arrays of the vectors of data pages. */
     ArrayPool pool = ArrayPool.UNPOOLED;
 
+    long maxPageBytes = Long.MAX_VALUE;
     long readByteCount;
 
     /** The size of the latest dictionary's entries. */

@@ -17,6 +17,8 @@ public final class PageAllowance {
     @GuardedBy("this")
     private long byteCount;
 
+    private volatile long maxPageBytes = Long.MAX_VALUE;
+
     PageAllowance(QueryMemory query) {
         this.query = query;
         excess = query.createReservation("Scan");
@@ -28,6 +30,15 @@ public final class PageAllowance {
         excess.setBytes(excessBytes);
         byteCount += deltaBytes;
         query.pool.setUncoveredPageBytes(query, byteCount - excessBytes);
+    }
+
+    /** As QueryShare.maxPageBytes. */
+    public long getMaxPageBytes() {
+        return maxPageBytes;
+    }
+
+    public void setMaxPageBytes(long byteCount) {
+        maxPageBytes = byteCount;
     }
 
     public synchronized boolean isExhausted(int threadCount) {

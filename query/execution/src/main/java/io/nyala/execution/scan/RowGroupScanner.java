@@ -206,6 +206,11 @@ final class RowGroupScanner {
         return byteCount;
     }
 
+    /** As ColumnReader.setMaxPageBytes. Call it before the first file. */
+    void setMaxPageBytes(long byteCount) {
+        Arrays.stream(columns).forEach(column -> column.setMaxPageBytes(byteCount));
+    }
+
     long getDecodedBytes() {
         long byteCount = 0;
         for (ScanColumnSource column : columns) {

@@ -42,6 +42,7 @@ final class ScanColumnSource {
 
     private @Nullable Object constantValue;
     private long formerReadByteCount;
+    private long maxPageBytes = Long.MAX_VALUE;
     /** Whether an external file stores the column as another type, such as binary for text, so that its values may not fit. */
     private boolean validatesText;
 
@@ -58,6 +59,10 @@ final class ScanColumnSource {
         this.pool = pool;
         this.column = column;
         this.type = column.column().type();
+    }
+
+    void setMaxPageBytes(long byteCount) {
+        maxPageBytes = byteCount;
     }
 
     void setFirstRowIndex(long rowIndex) {
@@ -96,6 +101,7 @@ final class ScanColumnSource {
             }
             reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
             reader.setArrayPool(pool);
+            reader.setMaxPageBytes(maxPageBytes);
             readerColumn = stored;
             validatesRange = split.file().isExternal() && ValueRanges.isLimited(type);
             validatesText = split.file().isExternal()

@@ -3,6 +3,7 @@ package io.nyala.execution.scan;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.memory.InFlightMemory;
+import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.OperatorContext;
@@ -13,6 +14,7 @@ import io.nyala.execution.task.TaskGroup;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.parquet.UncachedRangeException;
 import io.nyala.parquet.footer.RowGroup;
+import io.nyala.parquet.read.PageSizeException;
 import io.nyala.storage.FileReadAccess;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.ArrayPool;
@@ -30,6 +32,9 @@ final class ScanSource implements Source {
     private static final long MIN_GRANTED_BYTES = PageAllowance.BYTES_PER_THREAD;
     /** The allowance is updated in steps of this size, since that takes the lock of the pool. */
     private static final long ALLOWANCE_STEP_BYTES = 128 << 10;
+
+    /** A long value can be in its page, in a batch, encoded, and in a frame or in the buffer of a spool. */
+    private static final int LONG_VALUE_COPY_COUNT = 4;
 
     private final ScanQueue queue;
     private final FileReadAccess store;
@@ -205,6 +210,10 @@ final class ScanSource implements Source {
         } catch (UncachedRangeException e) {
             startReads(current, getScanner().planReads(part, e.getRange()));
             return null;
+        } catch (PageSizeException e) {
+            throw new MemoryContentionException(
+                    "out of memory: a page of %d MiB needs a permit on every worker".formatted(e.getPageBytes() >> 20),
+                    (long) LONG_VALUE_COPY_COUNT * e.getPageBytes());
         }
         if (batch != null && !current.mayReturnRows) {
             parkBehindEarlierPieces(current);
@@ -314,14 +323,15 @@ final class ScanSource implements Source {
     }
 
     private RowGroupScanner getScanner() {
-        scanner = scanner == null
-                ? new RowGroupScanner(
-                        program,
-                        context.getEvaluationContext(),
-                        queue.getFileCount(),
-                        context.getReadBudget().getMaxPlannedBytes(),
-                        pool)
-                : scanner;
+        if (scanner == null) {
+            scanner = new RowGroupScanner(
+                    program,
+                    context.getEvaluationContext(),
+                    queue.getFileCount(),
+                    context.getReadBudget().getMaxPlannedBytes(),
+                    pool);
+            scanner.setMaxPageBytes(context.getPageAllowance().getMaxPageBytes());
+        }
         return scanner;
     }
 }

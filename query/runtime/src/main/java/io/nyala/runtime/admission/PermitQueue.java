@@ -27,6 +27,9 @@ final class PermitQueue {
     /** One permit takes at most this part of the capacity, and that part is kept for a role's first query of a size class. */
     private static final int MAX_PERMIT_DIVISOR = 4;
 
+    /** Pages and batches cannot spill, so a permit for measured ones may take this part instead. */
+    private static final int MAX_IN_FLIGHT_DIVISOR = 2;
+
     private static final int MIN_PERMIT_DIVISOR = 12;
     private static final long BASE_PERMIT_BYTES = 16 << 20;
     private static final long PERMIT_BYTES_PER_THREAD = 4 << 20;
@@ -159,7 +162,9 @@ final class PermitQueue {
     private Permit enqueuePermit(ResourceRequest resources, long stateBytes) {
         long byteCount = resources.getAdmission() == Admission.EXCLUSIVE
                 ? capacityBytes
-                : bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes);
+                : Math.max(
+                        bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes),
+                        Math.min(bufferBytes + resources.getInFlightBytes(), capacityBytes / MAX_IN_FLIGHT_DIVISOR));
         Permit permit = new Permit(
                 new Share(GroupRequests.getOwner(resources), resources.getSizeClass()),
                 byteCount,

@@ -33,6 +33,8 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     /** A final aggregate holds its groups, and only buffers a part of its input. See journal/heavy-queries.md. */
     private static final int MERGED_INPUT_DIVISOR = 4;
 
+    private static final long MIN_LONG_PAGE_BYTES = 8 << 20;
+    private static final int LONG_PAGE_POOL_DIVISOR = 16;
     private static final int WRITE_COPY_COUNT = 5;
     private static final double ROW_OVERHEAD_BYTES = 24;
     private static final double VALUE_BYTES = 16;
@@ -118,6 +120,16 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
             size += (double) resources.getFragmentStateBytes(fragmentId);
         }
         return (long) Math.min(DELAY_NANOS_PER_ROW_OR_BYTE * size, MAX_DELAY_NANOS);
+    }
+
+    /**
+     * Returns the largest page that an attempt may read. Several copies of a longer value can reach any of its workers, so
+     * the query starts again with permits for them on each.
+     */
+    public static long getMaxPageBytes(ResourceRequest resources, long poolBytes) {
+        return resources.getIsRestartable() && !PermitServer.isReserved(resources.getAdmission())
+                ? Math.max(MIN_LONG_PAGE_BYTES, poolBytes / LONG_PAGE_POOL_DIVISOR)
+                : Long.MAX_VALUE;
     }
 
     public boolean isLarge() {

@@ -97,7 +97,9 @@ public final class QueryRunner {
                 (fragments, assignment) -> permits.startAttempt(
                         assignment,
                         () -> engine.startQuery(
-                                attachCache(fragments, assignment), assignment.context(), getShare(assignment))),
+                                attachCache(fragments, assignment),
+                                assignment.context(),
+                                getShare(assignment, engine.getMemoryLimitBytes()))),
                 new ExchangeService(transport, memory.createExchangeMemory(this::getHostedAttemptCount)),
                 this::recordDemand,
                 Thread::startVirtualThread,
@@ -211,14 +213,15 @@ public final class QueryRunner {
                         .toList();
     }
 
-    private static QueryShare getShare(NodeAssignment assignment) {
+    private static QueryShare getShare(NodeAssignment assignment, long poolBytes) {
         ResourceRequest resources = assignment.resources();
         return new QueryShare(
                 GroupRequests.getOwner(resources),
                 QueryCost.isBackground(resources, assignment.nodeCount()),
                 QueryCost.getDelayNanos(resources),
                 resources.getMemoryLimitBytes() == 0 ? Long.MAX_VALUE : resources.getMemoryLimitBytes(),
-                resources.getSpillLimitBytes() == 0 ? Long.MAX_VALUE : resources.getSpillLimitBytes());
+                resources.getSpillLimitBytes() == 0 ? Long.MAX_VALUE : resources.getSpillLimitBytes(),
+                QueryCost.getMaxPageBytes(resources, poolBytes));
     }
 
     /** As LoadMeter.setDiskBacklog. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -21,9 +20,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.postgresql.PGConnection;
 
-/** Each test has its own nodes, because one needs cold workers and others exhaust their heaps or permits. */
 @Timeout(240)
 class KnownOverloadBugsTest {
 
@@ -51,27 +48,6 @@ class KnownOverloadBugsTest {
             assertThat(errors)
                     .as("the errors of the cold cluster")
                     .allMatch(error -> "53000".equals(error.getSQLState()));
-        }
-    }
-
-    @Test
-    @KnownBug(id = "runtime-33", failure = "the errors of the exports", isIntermittent = true)
-    void concurrentExportsOfALongValueWaitForMemory(@TempDir Path directory) throws Exception {
-        try (LocalCluster cluster = LocalCluster.start(directory, 2, 1, 400 << 20, Map.of("query-threads", "8"))) {
-            cluster.executeSql(0, """
-                    CREATE TABLE documents AS SELECT repeat(md5(id::text), 700000) AS body FROM generate_series(1, 1) id;
-                    ALTER ROLE admin SET query_cache = off""");
-
-            List<SQLException> errors = runSessions(
-                    cluster,
-                    24,
-                    2,
-                    (connection, _) -> connection
-                            .unwrap(PGConnection.class)
-                            .getCopyAPI()
-                            .copyOut("COPY documents TO STDOUT (FORMAT csv)", OutputStream.nullOutputStream()));
-
-            assertThat(errors).as("the errors of the exports").isEmpty();
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,6 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -210,6 +214,36 @@ class SessionHeapTest {
         waitUntil("the heap holds less than 150 MiB more", () -> measureLiveHeap() - idleHeapBytes < 150 << 20);
         assertThat(cluster.executeSql(0, "SELECT count(*) FROM notes WHERE id % 2 = 0"))
                 .containsExactly(List.of("1000"));
+    }
+
+    /** The value takes an eighteenth of the heap, and a query or a session holds up to four copies of it. */
+    @Test
+    void concurrentExportsOfALongValueWaitForMemory() throws Exception {
+        cluster.executeSql(0, """
+                CREATE TABLE documents AS SELECT repeat(md5(id::text), 700000) AS body FROM generate_series(1, 1) id;
+                GRANT SELECT ON documents TO analyst""");
+        List<Connection> holders = connections.subList(SESSION_COUNT - 2, SESSION_COUNT);
+        for (Connection holder : holders) {
+            var _ = QueryCluster.startQuery(
+                    holder, "SELECT max(step) FROM documents, generate_series(1, 1000000000000 + length(body)) step");
+        }
+        waitUntil("one of two queries that hold the value waits", () -> countSessions("state = 'queued'") == 1);
+        for (Connection holder : holders) {
+            holder.abort(Runnable::run);
+        }
+
+        List<Future<Long>> exports;
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            exports = connections.subList(0, 16).stream()
+                    .map(connection -> executor.submit(() -> connection
+                            .unwrap(PGConnection.class)
+                            .getCopyAPI()
+                            .copyOut("COPY documents TO STDOUT (FORMAT csv)", OutputStream.nullOutputStream())))
+                    .toList();
+        }
+        for (Future<Long> export : exports) {
+            assertThat(export.get()).isEqualTo(1);
+        }
     }
 
     /** Batches on their way to the spool's file, and records on their way to the history, are uncharged for a moment. */
