@@ -1,0 +1,213 @@
+"""Plants one violation at a time in a passing record, and expects its rule to report it. Usage: python plant_violations.py HISTORY"""
+
+from __future__ import annotations
+
+import pickle
+import random
+import sys
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from history import Fault, History, Operation, load_history
+from rules import collect_writes, find_violations, list_reads
+from workload import DISCARDED_ELEMENT
+
+generator = random.Random(1)
+
+
+def choose_read(history: History, subject: str, min_element_count: int = 0) -> tuple[Operation, list[int]]:
+    """Returns a final read, which follows all writes, and one of its collections."""
+    read = next(
+        read for read in list_reads(history) if read.request["subject"] == subject and read.request.get("is_final")
+    )
+    return read, generator.choice(
+        [e for e in read.reply["collections"].values() if len(e) >= min_element_count] or [[]]
+    )
+
+
+def remove_acknowledged_element(history: History, subject: str) -> None:
+    """Removes it from every read, so that only the acknowledgement shows the loss."""
+    element = generator.choice(
+        [
+            element
+            for element, write in collect_writes(history).items()
+            if write.acknowledged_time < 1e9 and write.collections[0].startswith(subject)
+        ]
+    )
+    for read in list_reads(history):
+        for elements in read.reply["collections"].values():
+            elements[:] = [other for other in elements if other != element]
+
+
+def repeat_element(history: History) -> None:
+    _, elements = choose_read(history, "stream", 1)
+    elements.append(elements[0])
+
+
+def add_second_claim(history: History) -> None:
+    _, elements = choose_read(history, "claims", 1)
+    elements.append(elements[0] + 1)
+
+
+def mark_visible_write_failed(history: History) -> None:
+    for attempt in collect_writes(history)[choose_read(history, "lists", 1)[1][0]].attempts:
+        attempt.outcome, attempt.sql_state = "failed", "40001"
+
+
+def remove_half_transaction(history: History) -> None:
+    read, _ = choose_read(history, "stream")
+    element, write = generator.choice(
+        [
+            (element, write)
+            for element, write in collect_writes(history).items()
+            if write.acknowledged_time < 1e9
+            and len(write.collections) == 2
+            and write.collections[0].startswith("stream")
+        ]
+    )
+    read.reply["collections"][write.collections[0]].remove(element)
+
+
+def reverse_list(history: History) -> None:
+    choose_read(history, "lists", 2)[1].reverse()
+
+
+def lower_register(history: History, subject: str) -> None:
+    registers = choose_read(history, subject)[0].reply["registers"]
+    registers[generator.choice(sorted(registers))] //= 2
+
+
+def lower_version(history: History) -> None:
+    reads = [read for read in list_reads(history) if "as_of" not in read.request]
+    session_id = Counter(read.session_id for read in reads).most_common(1)[0][0]
+    [read for read in reads if read.session_id == session_id][-1].reply["version"] = 1
+
+
+def change_earlier_version(history: History) -> None:
+    reads = [
+        read for read in list_reads(history) if "as_of" in read.request and any(read.reply["collections"].values())
+    ]
+    next(elements for elements in generator.choice(reads).reply["collections"].values() if elements).pop()
+
+
+def change_total(history: History) -> None:
+    choose_read(history, "totals")[0].reply["totals"]["lists"][0] += 1
+
+
+def lower_producer_sequence(history: History) -> None:
+    choose_read(history, "stream")[0].reply["producers"]["stream-3"] -= 1
+
+
+def change_temporary_sum(history: History) -> None:
+    generator.choice([o for o in history.operations if o.kind == "temporary_read" and o.outcome == "ok"]).reply[
+        "sum"
+    ] -= 1
+
+
+def extend_statement(history: History) -> None:
+    choose_read(history, "registers")[0].statement_times.append(("SELECT", 60.0))
+    history.faults.clear()
+
+
+def plant_late_commit(history: History) -> None:
+    """Moves a visible write to the start of the record, with 40003. Reads after later writes then disagree about it."""
+    element, write = generator.choice(
+        [
+            (element, write)
+            for element, write in collect_writes(history).items()
+            if len(write.attempts) == 1
+            and write.acknowledged_time < 1e9
+            and write.collections[0].startswith("stream")
+            and any(
+                read.end_time < write.start_time
+                and read.start_time > 5
+                and write.collections[0] in read.reply["collections"]
+                for read in list_reads(history)[:600]
+            )
+        ]
+    )
+    attempt = write.attempts[0]
+    attempt.outcome, attempt.sql_state, attempt.start_time, attempt.end_time = "unknown", "40003", 0.0, 0.1
+
+
+def add_discarded_element(history: History, subject: str) -> None:
+    choose_read(history, subject, 1)[1].append(DISCARDED_ELEMENT)
+
+
+def move_write_earlier(history: History) -> None:
+    """Makes the last element of a list precede the first in real time."""
+    write = collect_writes(history)[choose_read(history, "lists", 2)[1][-1]]
+    for attempt in write.attempts:
+        attempt.outcome, attempt.start_time, attempt.end_time = "ok", -2.0, -1.0
+
+
+def raise_register(history: History) -> None:
+    choose_read(history, "definitions")[0].reply["registers"]["refill"] += 1_000_000
+
+
+def add_register_row(history: History) -> None:
+    choose_read(history, "definitions")[0].reply["row_count"] += 1
+
+
+def change_row_count(history: History) -> None:
+    generator.choice([o for o in history.operations if "expected_row_count" in o.reply]).reply["row_count"] += 1
+
+
+def fail_read(history: History, sql_state: str, faulty_names: list[str]) -> None:
+    """Fails a read at a time at which only faulty_names have a fault."""
+    read, _ = choose_read(history, "registers")
+    read.outcome, read.sql_state, read.start_time, read.end_time = "failed", sql_state, 1e6, 1e6 + 1
+    if faulty_names:
+        history.faults.append(Fault("planted", faulty_names, 1e6, 1e6 + 1))
+
+
+PLANTS: list[tuple[str, Callable[[History], None]]] = [
+    ("P2.missing_write", lambda history: remove_acknowledged_element(history, "stream")),
+    ("P2.missing_write", lambda history: remove_acknowledged_element(history, "lists")),
+    ("G10.duplicate", repeat_element),
+    ("K2.duplicate_key", add_second_claim),
+    ("G10.failed_write_visible", mark_visible_write_failed),
+    ("G10.late_commit", plant_late_commit),
+    ("P1.partial_transaction", remove_half_transaction),
+    ("P1.versions_disagree", reverse_list),
+    ("P1.versions_disagree", change_earlier_version),
+    ("P2.stale_register", lambda history: lower_register(history, "registers")),
+    ("P2.stale_register", lambda history: lower_register(history, "definitions")),
+    ("P3.version_decreased", lower_version),
+    ("R1.totals", change_total),
+    ("K13.sequence", lower_producer_sequence),
+    ("T22.temporary_rows", change_temporary_sum),
+    ("P6.error_without_fault", lambda history: fail_read(history, "57P03", [])),
+    ("P6.error_XX001", lambda history: fail_read(history, "XX001", ["worker-0"])),
+    ("P5.read_failed", lambda history: fail_read(history, "57P03", ["catalog-1"])),
+    ("P6.read_failed", lambda history: fail_read(history, "08006", ["worker-0"])),
+    ("T20.expired_early", lambda history: fail_read(history, "72000", [])),
+    ("P2.missing_write", lambda history: remove_acknowledged_element(history, "loads")),
+    ("P1.unknown_element", lambda history: add_discarded_element(history, "stream")),
+    ("P1.unknown_element", lambda history: add_discarded_element(history, "loads")),
+    ("P2.write_order", move_write_earlier),
+    ("P1.unknown_value", raise_register),
+    ("P1.row_count", add_register_row),
+    ("T11.row_count", change_row_count),
+    ("G11.duration", extend_statement),
+]
+
+
+def check_plants(history_path: Path) -> int:
+    encoded_history = pickle.dumps(load_history(history_path))
+    base_counts = Counter(rule for rule, _ in find_violations(pickle.loads(encoded_history)))
+    detected_count = 0
+    for rule, plant_violation in PLANTS * 2:
+        changed_history = pickle.loads(encoded_history)
+        plant_violation(changed_history)
+        is_detected = Counter(rule for rule, _ in find_violations(changed_history))[rule] > base_counts[rule]
+        detected_count += is_detected
+        if not is_detected:
+            print(f"not detected: {rule}")
+    print(f"{detected_count} of {2 * len(PLANTS)} planted violations were detected")
+    return int(detected_count < 2 * len(PLANTS))
+
+
+if __name__ == "__main__":
+    sys.exit(check_plants(Path(sys.argv[1])))
