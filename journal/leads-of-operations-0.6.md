@@ -4,8 +4,17 @@ Model testers had listed these. The first five are from [the state of 0.6](state
 
 | Lead | Result |
 |---|---|
-| Repeating `cluster start --restore` after it has seeded | No loss. With the nodes' ports in use, the command failed and its repetition succeeded. Once nodes may have served, a repetition is refused, since it would delete their catalog. That error had no hint; it now says that a plain `cluster start` goes on with the restore |
+| Repeating `cluster start --restore` after it has seeded | Fixed: [operations-1165](bugs/operations-1165-restore-not-repeatable-after-seeding.md) |
 | `backup list` does not mark damage | Fixed: [operations-1080](bugs/operations-1080-backup-list-hides-damage.md) |
 | Removing two workers in one transaction may skip checksums | No defect. `CommitGuardTest.aRemovalOfTwoHoldersInOneCommitVerifiesTheChecksumOnTheThird` corrupts the third replica. With the two stopped the removal is refused, and with them running the replica is restored first |
 | A certificate can outlive its authority | Fixed: [operations-1164](bugs/operations-1164-certificate-outlives-authority.md) |
 | Failed AOT training is never repeated | Intended, by the code: each start would otherwise repeat up to three failing runs of 30 to 90 s. Nodes start without the cache, and `bin/aot-cache` repeats the training. The manual now says so |
+| `FooterBounds` reads on virtual threads outside `DiskExecutor` | By the code, already fixed: its request runs under `runUnlessBlocked`, and an only disk has threads of its own since [operations-705](bugs/operations-705-repair-stops-health-page.md). Not tried again |
+| A read that waits on an only, blocked disk starts no probe | By the code, already fixed: `Disk.checkDisk` probes after a late call or read. Not tried again |
+| `ALTER ROLE ... SET deletion_vectors` during an upgrade; a lost vector file without a partition | Fixed: [operations-713](bugs/operations-713-role-setting-locks-out-during-upgrade.md) |
+| A view that uses `PIVOT` or `system.disks` fails on workers of 0.4 | Not changed. Such a view can only be created during the upgrade, and its queries fail on those workers until they are upgraded, as the same text would. No result is wrong |
+| Log collection and compaction are assigned to a worker whose disks have all failed | Fixed: [operations-1161](bugs/operations-1161-blocked-worker-keeps-scheduled-work.md) |
+| `createDirectories` can recreate a removed storage directory | Fixed: [operations-1022](bugs/operations-1022-removed-directory-is-recreated.md) |
+| `--keep` may delete an older archive after a transient read error | Fixed with [operations-700](bugs/operations-700-keep-counts-failed-backup.md), without a test of its own |
+| A view of 0.2 with `unnest(record[]) WITH ORDINALITY` | Fixed: [answer-712](bugs/answer-712-former-view-unnests-rows.md) |
+| Iceberg tables with deletes in a backup; the way back to 0.4 from level 6 | A model tester restored a backup of 0.5 with an Iceberg bitmap on 0.6. The only way back is a backup, as the manual says. Labels in a backup were not tried |

@@ -8,8 +8,9 @@
 
 **Fix.** A system log has no link, the figures of Replication have their time, a missing record is polled, the header is cleared at logout and filled again, withheld figures are dashes, and typing updates the links.
 
-**Not changed.** The warning of missing figures did not show in 16 joins on four workers, read a second after each ended. By the code it appears with all nodes drawn after a backup scan, where it is true, or if the page is opened before a node's last report arrives.
+**The seventh display.** The warning of missing figures did not show in 16 joins on four workers, read a second after each ended. A node's last report can arrive after the statement has finished, and the coordinator then updates the profile.
+The page stopped polling at the first finished state, so it kept the warning. It now polls while figures are missing. After a backup scan the warning is true, and stays.
 
-**Test.** Five cases of `web-page.test.js`, in Chromium.
+**Test.** Six cases of `web-page.test.js`, in Chromium.
 
 **Cost.** None.

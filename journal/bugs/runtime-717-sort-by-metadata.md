@@ -8,4 +8,7 @@
 
 **Attempts.** None was built. The new entries alone are as large as those of the load, so less needs workers that hold only a part of the metadata. The traffic is already limited to 500 files a second.
 
+A kind of change that derives a new entry from the old one could omit the row count, partition and bounds, and so might get below the size of the load. It would still send an id, a size and a checksum per file, so the traffic would stay proportional to the files.
+It changes no result, and was left as an optimization.
+
 **Test.** `SortedTableTest.sortingExistingFilesSendsLessMetadataThanTheirLoad`.

@@ -117,6 +117,15 @@ test("a statement that did not wait for a node says that figures are missing", a
   });
   await page.getByRole("link", { name: "GROUP BY part" }).click();
   await awaitText(page, /The final figures of 1 of \d nodes are missing/, "query-incomplete");
+
+  // The last report of a node can arrive after the statement has finished.
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.route("**/api/page", async (route) => {
+    const answer = await (await route.fetch()).json();
+    answer.content.unreported_node_count = 0;
+    await route.fulfill({ json: answer });
+  });
+  await page.getByText("nodes are missing").waitFor({ state: "detached" });
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 

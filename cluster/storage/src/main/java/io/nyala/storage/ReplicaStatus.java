@@ -1,5 +1,6 @@
 package io.nyala.storage;
 
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.proto.DiskStatus;
@@ -19,7 +20,15 @@ public interface ReplicaStatus {
         return false;
     }
 
-    /** Blocks. Whether every holder of file has answered that it has no intact replica, and no restored backup supplies one. */
+    /**
+     * Returns the view from which the owners of background work are chosen. Workers whose disks have failed or are blocked are dead
+     * in it, unless no other is available. Does not block.
+     */
+    default MembershipView getMaintenanceView(MembershipView view) {
+        return view;
+    }
+
+    /** Blocks. Whether every holder of file has answered that it has no intact replica, and no restored backup supplies one. Throws if that backup is not accessible. */
     default boolean isFileLost(DataFile file) {
         return false;
     }

@@ -2,6 +2,7 @@ package io.nyala.daemon;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.http.HttpRequest;
@@ -15,6 +16,7 @@ import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.rpc.config.TlsConfig;
 import io.nyala.rpc.config.TransportConfig;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,10 @@ import org.slf4j.LoggerFactory;
 /** One running node: the modules of its role, and the HTTP endpoints that all roles have. */
 public final class Daemon implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
+    /** Covers the handover of audit records and the stop of the modules. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
+    /** A removed worker waits for its queries, its log records and its moved sources, each for up to drain-timeout. */
+    private static final int REMOVAL_DRAIN_COUNT = 3;
 
     private final DaemonContext context;
     private final MetricsAccess metricsAccess;
@@ -81,6 +87,25 @@ public final class Daemon implements AutoCloseable {
         context.removal.join();
         LOG.warn(
                 "This worker has been removed from the cluster. To use the machine again, start a worker with a new name and an empty data directory");
+    }
+
+    /** As close, but a worker stops waiting for it after its drain, since the rest may wait for a blocked disk. For the shutdown hook. */
+    void closeBeforeExit() {
+        if (context.settings.getRole() != NodeRole.WORKER) {
+            close();
+            return;
+        }
+        Duration timeout = context.settings
+                .getValue(DaemonSetting.DRAIN_TIMEOUT)
+                .multipliedBy(context.removal.isDone() ? REMOVAL_DRAIN_COUNT : 1)
+                .plus(CLOSE_TIMEOUT);
+        try {
+            if (!Thread.ofPlatform().daemon().name("close").start(this::close).join(timeout)) {
+                LOG.error("Exiting although the stop has not ended within {} s", timeout.toSeconds());
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** Lets running work finish, then stops the modules. */

@@ -44,7 +44,7 @@ public final class DaemonMain {
             HeapWatchdog.startWatching(HeapWatchdog.WINDOW);
             settings.findValue(DaemonSetting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);
             Daemon daemon = new Daemon(settings);
-            Runtime.getRuntime().addShutdownHook(new Thread(daemon::close, "shutdown"));
+            Runtime.getRuntime().addShutdownHook(new Thread(daemon::closeBeforeExit, "shutdown"));
             daemon.start();
             daemon.awaitRemoval();
             System.exit(REMOVED_EXIT_STATUS);

@@ -73,7 +73,8 @@ public final class Compactor {
     /** Merges the candidates that the previous round saw too. */
     public void runRound() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        for (Merge merge : planner.planRound(snapshot, ShardAssignment.of(services, snapshot))) {
+        for (Merge merge :
+                planner.planRound(snapshot, ShardAssignment.of(services, store::getMaintenanceView, snapshot))) {
             runMerge(merge, true);
         }
     }
@@ -86,7 +87,8 @@ public final class Compactor {
      */
     public void runEarlyMerges(boolean isEnabled) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        List<Merge> merges = planner.planEarlyMerges(snapshot, ShardAssignment.of(services, snapshot));
+        List<Merge> merges =
+                planner.planEarlyMerges(snapshot, ShardAssignment.of(services, store::getMaintenanceView, snapshot));
         if (isEnabled) {
             merges.forEach(merge -> runMerge(merge, false));
         }

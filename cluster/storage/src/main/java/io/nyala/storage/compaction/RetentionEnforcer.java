@@ -14,6 +14,7 @@ import io.nyala.metadata.relation.KeyCondition;
 import io.nyala.metadata.relation.PartitionSelection;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.Retention;
+import io.nyala.storage.ReplicaStatus;
 import io.nyala.storage.transfer.ClusterServices;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Drops the partitions that are older than the Retention of their table. ShardAssignment decides which tables are this worker's. */
-public record RetentionEnforcer(ClusterServices services) {
+public record RetentionEnforcer(ClusterServices services, ReplicaStatus replicas) {
     private static final Logger LOG = LoggerFactory.getLogger(RetentionEnforcer.class);
 
     /** Asks for the receiver's wall clock, in milliseconds. */
@@ -39,7 +40,7 @@ public record RetentionEnforcer(ClusterServices services) {
 
     public void runRound() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        ShardAssignment assignment = ShardAssignment.of(services, snapshot);
+        ShardAssignment assignment = ShardAssignment.of(services, replicas::getMaintenanceView, snapshot);
         snapshot.getTables()
                 .filter(table -> assignment.ownsTable(table.getId()))
                 .forEach(table -> {

@@ -1,5 +1,6 @@
 package io.nyala.storage.compaction;
 
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.format.Feature;
@@ -7,6 +8,7 @@ import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Divides compaction among the available workers. The partitions of a table are hashed into SHARD_COUNT shards, and
@@ -33,9 +35,11 @@ final class ShardAssignment {
         localIndex = workerNames.indexOf(localName);
     }
 
-    static ShardAssignment of(ClusterServices services, MetadataSnapshot snapshot) {
+    /** @param maintenanceView as ReplicaStatus.getMaintenanceView */
+    static ShardAssignment of(
+            ClusterServices services, UnaryOperator<MembershipView> maintenanceView, MetadataSnapshot snapshot) {
         return new ShardAssignment(
-                services.membership().getView().getAvailableWorkers().stream()
+                maintenanceView.apply(services.membership().getView()).getAvailableWorkers().stream()
                         .map(WorkerInfo::name)
                         .toList(),
                 services.getLocalName(),

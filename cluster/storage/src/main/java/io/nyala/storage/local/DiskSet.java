@@ -312,9 +312,10 @@ public final class DiskSet {
         return workingDisks.size();
     }
 
-    /** Whether every online disk refuses new files. */
+    /** Whether every online disk has failed or is blocked. */
     public boolean haveAllFailed() {
-        return streamOnlineDisks().allMatch(disk -> disk.getHealth().hasFailed());
+        return streamOnlineDisks()
+                .allMatch(disk -> disk.getHealth().findFailure().isPresent());
     }
 
     /** Returns the cause while no disk works. */

@@ -48,6 +48,9 @@ public final class Maintenance {
     private static final Duration RESTORE_PAUSE = Duration.ofMillis(100);
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    /** With the 5 s of MetadataService.isStorageBlocked, the 30 s after which any disk counts as blocked. */
+    private static final int MIN_BLOCKED_POLL_COUNT = 25;
+
     private static final Duration MAX_RETENTION_INTERVAL = Duration.ofMinutes(5);
 
     private static final Duration INDEX_INTERVAL = Duration.ofMinutes(1);
@@ -137,6 +140,12 @@ public final class Maintenance {
                 () -> reports.setDiskState(
                         disks.haveAllFailed() || (disks.hasOfflineDisk() && restorer.lacksSpace()),
                         disks.getChangeCount()));
+        AtomicLong blockedPollCount = new AtomicLong();
+        startPolling("report of the metadata disk", () -> {
+            boolean isBlocked = services.metadata().isStorageBlocked();
+            reports.setMetadataBlocked(
+                    blockedPollCount.updateAndGet(count -> isBlocked ? count + 1 : 0) >= MIN_BLOCKED_POLL_COUNT);
+        });
         AtomicLong diskChangeCount = new AtomicLong(disks.getChangeCount());
         startPolling("reclamation after a change of the disks", () -> {
             long changeCount = disks.getChangeCount();
@@ -182,7 +191,7 @@ public final class Maintenance {
                     "measurement of the compaction backlog",
                     () -> committer.getCompactionBacklog().measureBacklog(committer.getSnapshot()));
         }
-        RetentionEnforcer retention = new RetentionEnforcer(services);
+        RetentionEnforcer retention = new RetentionEnforcer(services, store);
         retention.registerHandler();
         Duration retentionInterval = Collections.min(List.of(config.compactionDelay(), MAX_RETENTION_INTERVAL));
         startLoop("retention", retentionInterval, retentionInterval, retention::runRound);

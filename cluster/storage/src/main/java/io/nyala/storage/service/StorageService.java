@@ -4,8 +4,10 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.common.ThreadPools;
 import io.nyala.health.MembershipService;
+import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
@@ -13,6 +15,7 @@ import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.rpc.NodeAddress;
@@ -99,6 +102,7 @@ public final class StorageService implements FileStore, AutoCloseable {
     private final ReplicaReports reports;
     private final GuardedMetadataService guardedMetadata;
     private final ReplicaCopier copier;
+    private final RestoreSource restoreSource;
     private final FileReplicator replicator;
 
     private final RemoteFileCache cache;
@@ -113,6 +117,7 @@ public final class StorageService implements FileStore, AutoCloseable {
             StorageConfig config, LocalReplicas replicas, ClusterServices services, RestoreSource restoreSource)
             throws IOException {
         this.services = services;
+        this.restoreSource = restoreSource;
         opener = new FileOpener(fileId -> !services.metadata().getSnapshot().isInitialLevelFile(fileId));
         this.replicas = replicas;
         disks = replicas.getDisks();
@@ -170,8 +175,9 @@ public final class StorageService implements FileStore, AutoCloseable {
                 .getControlLoop()
                 .scheduleRepeating(
                         DiskWatchdog.CHECK_INTERVAL,
-                        () -> service.disks.checkDisks(
-                                service.suspects.getFileCount() > 0 || metadata.hasStorageFailed())));
+                        () -> service.disks.checkDisks(service.suspects.getFileCount() > 0
+                                || metadata.hasStorageFailed()
+                                || metadata.isStorageBlocked())));
         service.maintenance.start(service.guardedMetadata);
         service.maintenance.startPolling("cleanup of moved sources", service.movedSources::finishClosedWrites);
         service.importServer.registerHandlers(service.blockingExecutor);
@@ -221,8 +227,29 @@ public final class StorageService implements FileStore, AutoCloseable {
                     services.getLocalName(), List.of(FileIdentity.of(file)), holderNames, false));
             return false;
         } catch (NyalaException e) {
-            return e.hasKind(ErrorKind.LOST_FILE);
+            return e.hasKind(ErrorKind.LOST_FILE)
+                    && !(RestoredState.needsBackup(snapshot.getReplicaSet(file.replicaSetId()))
+                            && isFileInBackup(file));
         }
+    }
+
+    /** A copy from an unmounted backup fails as if the file were missing there. */
+    private boolean isFileInBackup(DataFile file) {
+        try {
+            return restoreSource.canSupplyFile(FileIdentity.of(file));
+        } catch (NyalaException e) {
+            throw new NyalaException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the restored backup may have file %d: %s".formatted(file.fileId(), e.getMessage()),
+                            e)
+                    .withHint(
+                            "Mount the backup. If it is lost, delete restore-source in the data directory of each catalog replica, and restart them.");
+        }
+    }
+
+    @Override
+    public MembershipView getMaintenanceView(MembershipView view) {
+        return reports.getMaintenanceView(view);
     }
 
     @Override

@@ -75,6 +75,7 @@ public final class ReplicaReports {
     private volatile long diskChangeCount;
     private volatile boolean isDiskChecked;
     private volatile boolean hasFailedDisk;
+    private volatile boolean isMetadataBlocked;
 
     public ReplicaReports(ClusterServices services, SuspectReplicas suspects) {
         this.services = services;
@@ -132,10 +133,24 @@ public final class ReplicaReports {
         hasFailedDisk = hasFailed;
     }
 
-    /** Returns the membership view for repair, in which a worker with a failed disk is dead. */
+    /** A worker whose metadata cannot advance can do no background work, though its replicas still count. */
+    public void setMetadataBlocked(boolean isBlocked) {
+        isMetadataBlocked = isBlocked;
+    }
+
+    /** As ReplicaStatus.getMaintenanceView. */
+    public MembershipView getMaintenanceView(MembershipView view) {
+        MembershipView repairView = markFailedWorkers(view);
+        return repairView.getAvailableWorkers().isEmpty() ? view : repairView;
+    }
+
+    /** Returns the membership view for repair, in which a worker with a failed or blocked disk is dead. */
     public MembershipView getRepairView() {
-        MembershipView view = services.membership().getView();
-        return !hasFailedDisk && failedDiskNames.isEmpty()
+        return markFailedWorkers(services.membership().getView());
+    }
+
+    private MembershipView markFailedWorkers(MembershipView view) {
+        return !hasFailedDisk && !isMetadataBlocked && failedDiskNames.isEmpty()
                 ? view
                 : new MembershipView(view.getWorkers().stream()
                         .map(worker -> hasFailedDisk(worker) ? markDead(worker) : worker)
@@ -145,7 +160,7 @@ public final class ReplicaReports {
     private boolean hasFailedDisk(WorkerInfo worker) {
         Subscription subscription = subscriptionsByName.get(worker.name());
         return worker.name().equals(services.getLocalName())
-                ? hasFailedDisk
+                ? hasFailedDisk || isMetadataBlocked
                 : subscription != null
                         && subscription.incarnation == worker.incarnation()
                         && subscription.header.getHasFailedDisk();
@@ -251,7 +266,7 @@ public final class ReplicaReports {
     private void publishReport() {
         services.transport().getControlLoop().checkInLoop();
         publisher.publishChanges(ReplicaReport.newBuilder()
-                .setHasFailedDisk(hasFailedDisk)
+                .setHasFailedDisk(hasFailedDisk || isMetadataBlocked)
                 .setDiskChangeCount(diskChangeCount)
                 .setIsComplete(isDiskChecked && !hasFailedDisk)
                 .build());

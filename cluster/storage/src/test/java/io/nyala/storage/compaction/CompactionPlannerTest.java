@@ -78,7 +78,7 @@ class CompactionPlannerTest {
         for (String name : WORKER_NAMES) {
             CompactionPlanner workerPlanner = new CompactionPlanner();
             ShardAssignment assignment =
-                    ShardAssignment.of(workers.getWorker(name).services(), workers.getState());
+                    ShardAssignment.of(workers.getWorker(name).services(), view -> view, workers.getState());
             workerPlanner.planRound(workers.getState(), assignment);
             List<Merge> merges = workerPlanner.planRound(workers.getState(), assignment);
             assertThat(merges).hasSize(1);
@@ -94,7 +94,7 @@ class CompactionPlannerTest {
         try (TestWorkers mixed = new TestWorkers(root, Feature.SHARDED_COMPACTION.getLevel() - 1, "a", "b", "c")) {
             assertThat(WORKER_NAMES.stream()
                             .map(name -> ShardAssignment.of(
-                                            mixed.getWorker(name).services(), mixed.getState())
+                                            mixed.getWorker(name).services(), view -> view, mixed.getState())
                                     .getShardMask(7)))
                     .containsExactly(0, (1 << ShardAssignment.SHARD_COUNT) - 1, 0);
         }

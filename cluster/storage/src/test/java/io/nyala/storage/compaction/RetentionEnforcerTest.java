@@ -13,8 +13,10 @@ import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.metadata.table.Retention;
+import io.nyala.storage.LocalFileStore;
 import io.nyala.storage.TestWorkers;
 import io.nyala.vector.type.DataType;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +31,16 @@ class RetentionEnforcerTest {
     @ParameterizedTest
     @CsvSource({"1, 1, 0", "2, 2, 0", "3, 3, 0", "3, 5, 0", "1, 2, 1", "1, 3, 1", "2, 3, 1"})
     void partitionExpiresOnlyByTheClocksOfThreeWorkersOrOfAll(
-            int runningCount, int witnessCount, int expectedFileCount, @TempDir Path root) {
+            int runningCount, int witnessCount, int expectedFileCount, @TempDir Path root) throws IOException {
         List<String> names = List.of("a", "b", "c", "d", "e");
+        LocalFileStore store = new LocalFileStore(root.resolve("store"), "a");
         try (TestWorkers workers =
                 new TestWorkers(root, names.subList(0, runningCount).toArray(String[]::new))) {
             workers.commit(new Operation.SetWitnesses(names.subList(0, witnessCount)));
             createExpiredPartition(workers);
             List<RetentionEnforcer> enforcers = names.stream()
                     .limit(runningCount)
-                    .map(name -> new RetentionEnforcer(workers.getWorker(name).services()))
+                    .map(name -> new RetentionEnforcer(workers.getWorker(name).services(), store))
                     .toList();
             enforcers.forEach(RetentionEnforcer::registerHandler);
 

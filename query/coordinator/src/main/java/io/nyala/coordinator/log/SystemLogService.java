@@ -260,7 +260,9 @@ public final class SystemLogService implements AutoCloseable {
 
     /** Workers with different views or clocks may both collect for a round, or neither. */
     private boolean isCollector() {
-        List<WorkerInfo> workers = services.membership().getView().getAvailableWorkers();
+        List<WorkerInfo> workers = services.fileStore()
+                .getMaintenanceView(services.membership().getView())
+                .getAvailableWorkers();
         long turn = System.currentTimeMillis() / interval.toMillis() / ROUNDS_PER_TURN;
         return !workers.isEmpty()
                 && workers.get((int) (turn % workers.size()))

@@ -131,10 +131,12 @@ public final class BackupCommand {
             @Parameters(paramLabel = "BACKUP_DIRECTORY") Path root)
             throws IOException {
         BackupReader backup = BackupReader.openBackup(root, number);
-        (isNewCluster ? backup.prepareNewCluster(null) : backup).seedCatalog(dataDirectory);
+        BackupReader seed = isNewCluster ? backup.prepareNewCluster(null) : backup;
         if (isNewCluster) {
+            // The seed comes last, since the command cannot be repeated once it exists.
             backup.permitFirstStart(dataDirectory);
         }
+        seed.seedCatalog(dataDirectory);
         System.out.println("Restored metadata version " + backup.state().getVersion() + " into " + dataDirectory
                 + ". Start the replicas when all are restored" + (isNewCluster ? " and all workers run." : "."));
         backup.checkFileSizes();

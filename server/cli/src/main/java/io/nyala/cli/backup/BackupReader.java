@@ -165,13 +165,17 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
         }
     }
 
-    /** Lets the replica that seedCatalog has prepared start a new cluster once, without the setting bootstrap. */
-    public void permitFirstStart(Path dataDirectory) {
+    /** Lets the replica that seedCatalog is about to prepare start a new cluster once, without the setting bootstrap. */
+    public void permitFirstStart(Path dataDirectory) throws IOException {
+        Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
+        CatalogServer.checkRestorable(catalogDirectory);
+        FileTrees.createPrivateDirectory(dataDirectory);
+        FileTrees.createPrivateDirectory(catalogDirectory);
         Path root = Objects.requireNonNull(directory).root();
         try {
             Path tokenDirectory = Files.createDirectories(root.resolve(TOKEN_DIRECTORY_NAME));
             DurableFiles.syncPath(root);
-            FirstStartToken.createToken(dataDirectory.resolve(CatalogServer.DIRECTORY_NAME), tokenDirectory);
+            FirstStartToken.createToken(catalogDirectory, tokenDirectory);
         } catch (IOException e) {
             System.err.printf(
                     "warning: cannot record the new cluster in %s, so its replicas need the setting bootstrap at their first start: %s%n",

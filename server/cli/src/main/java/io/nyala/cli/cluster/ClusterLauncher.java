@@ -92,7 +92,7 @@ public final class ClusterLauncher {
         try (FileChannel _ = acquireLock("lock")) {
             Path marker = directory.getRestoreMarker();
             if (directory.hasCluster()) {
-                if (!FileLookups.exists(marker)) {
+                if (!FileLookups.exists(marker) && hasStarted(directory.readSpec())) {
                     throw ClusterSpec.createError(
                                     "--restore creates a new cluster, but " + directory.getRoot() + " already has one")
                             .withHint(
@@ -117,6 +117,15 @@ public final class ClusterLauncher {
             Files.delete(marker);
             DurableFiles.syncPath(directory.getRoot());
         }
+    }
+
+    /** Whether a node may have served. Each one creates the file lock in its data directory first. */
+    private boolean hasStarted(ClusterSpec spec) throws IOException {
+        return spec.bootstrapped()
+                || !findProcesses(spec.nodes()).isEmpty()
+                || !spec.nodes().stream()
+                        .allMatch(node ->
+                                Files.notExists(directory.getDataDirectory(node).resolve("lock")));
     }
 
     private List<Path> listCatalogDirectories(ClusterSpec spec) {

@@ -214,7 +214,9 @@ async function refreshPage() {
   if (!hasFailed) {
     showPage(name, result);
   }
-  const isFinal = !hasFailed && (name === "query" || name === "record") && !isActive(result.content);
+  // The last report of a node can arrive after the statement has finished.
+  const lacksReports = name === "query" && result.content?.unreported_node_count > 0;
+  const isFinal = !hasFailed && (name === "query" || name === "record") && !isActive(result.content) && !lacksReports;
   if (isFinal || document.hidden) {
     return;
   }

@@ -109,7 +109,8 @@ public final class RefreshScheduler implements AutoCloseable {
     }
 
     private boolean isOwner(int objectId) {
-        return new CacheHolders(services.membership().getView())
+        return new CacheHolders(services.fileStore()
+                                .getMaintenanceView(services.membership().getView()))
                         .listHolders(objectId)
                         .indexOf(localName)
                 == 0;

@@ -191,6 +191,10 @@ class BackupTest {
             assertThat(CommandRun.executeCommand("cluster", "start", "--dir", copy.getRoot())
                             .errorText())
                     .contains("was interrupted");
+            // This attempt seeds the catalog, and fails before it starts a node.
+            Path startLock = Files.createDirectory(copy.getRoot().resolve("start-lock"));
+            assertThat(restoreCluster(copy, ports, backups.directory(), 1)).isOne();
+            Files.delete(startLock);
 
             assertThat(restoreCluster(copy, ports, backups.directory(), 1)).isZero();
 

@@ -2,6 +2,7 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.nyala.testing.fault.query.BlockedFileCalls;
 import io.nyala.testing.harness.LocalCluster;
@@ -17,6 +18,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,7 +66,55 @@ class BlockedStorageTest {
                     "SET deletion_vectors = always; SET lock_timeout = '90s'; DELETE FROM shipments WHERE id % 5 = 1");
 
             assertThat(cluster.query(1, "SELECT count(*) FROM shipments")).containsExactly("38400");
+            if (diskCount == 1) {
+                waitUntil(
+                        "the replicas on the blocked disk do not count",
+                        () -> cluster.query(
+                                        1,
+                                        "SELECT max(live_replica_count) FROM system.files WHERE table_name = 'shipments'")
+                                .equals(List.of("2")));
+            }
         }
+    }
+
+    /** The first member of a replica set leads its repair, and each worker owns some tables. */
+    @Test
+    void otherWorkersTakeTheBackgroundWorkOfOneWhoseMetadataIsBlocked(@TempDir Path root) throws Exception {
+        Map<String, String> settings = Map.of("repair-delay", "1s", "compaction-delay", "1s", "drain-timeout", "1s");
+        try (StorageCluster cluster = StorageCluster.start(root.resolve("cluster"), 4, settings)) {
+            List<String> expectedSums = cluster.createShipments();
+            BlockedFileCalls.restartWorkers(cluster.nodes(), root.resolve("faults.so"));
+            Files.createFile(cluster.nodes().getDataDirectory("worker-1").resolve("metadata/block-writes"));
+            cluster.query(
+                    1,
+                    IntStream.range(0, 16)
+                            .mapToObj(
+                                    "CREATE TABLE events_%1$d (id int, day date) PARTITIONED BY (day) WITH (retention = '10 days'); INSERT INTO events_%1$d VALUES (1, '2001-01-01')"
+                                            ::formatted)
+                            .collect(Collectors.joining(";")));
+
+            Map<String, String> countQueriesByCondition = Map.of(
+                    "repair has replaced the blocked worker",
+                    "SELECT count(*) FROM system.files WHERE table_name = 'shipments' AND 'worker-1' = ANY (replicas)",
+                    "retention has emptied every table",
+                    "SELECT count(*) FROM system.tables WHERE table_name LIKE 'events%' AND row_count > 0");
+            countQueriesByCondition.forEach((condition, sql) -> waitUntil(
+                    condition,
+                    Duration.ofMinutes(2),
+                    () -> cluster.query(1, sql).equals(List.of("0"))));
+            assertThat(cluster.query(1, StorageCluster.SUM_QUERY)).isEqualTo(expectedSums);
+
+            checkBlockedWorkerExitsAfterSigterm(cluster.nodes());
+        }
+    }
+
+    /** The stop writes the record of the login to the disk. */
+    private static void checkBlockedWorkerExitsAfterSigterm(LocalCluster nodes) throws Exception {
+        Files.createFile(nodes.getDataDirectory("worker-1").resolve("system-logs/block-writes"));
+        catchThrowable(() -> nodes.openConnection(0).close());
+        nodes.findProcess("worker-1").orElseThrow().destroy();
+        waitUntil(
+                "the blocked worker exits", () -> nodes.findProcess("worker-1").isEmpty());
     }
 
     @Test

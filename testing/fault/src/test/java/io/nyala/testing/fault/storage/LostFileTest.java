@@ -62,6 +62,28 @@ class LostFileTest {
     }
 
     @Test
+    void aFileOfTheAuditLogIsNotLostWhileItsBackupIsNotMounted(@TempDir Path directory) throws Exception {
+        cluster.query("CREATE ROLE auditor");
+        waitUntil(
+                "the audit log has a file",
+                () -> !cluster.query("SELECT 1 FROM system.files WHERE table_name = 'audit_log'")
+                        .isEmpty());
+        Backups backups = new Backups(directory.resolve("backup"));
+        // Another test may have left a lost file of its table, which fails both commands and affects no other table.
+        backups.createBackup(cluster);
+        backups.seedNewCluster(cluster, directory.resolve("copy"));
+        List<String> hiddenNames = List.of("format-version", "files");
+        for (String name : hiddenNames) {
+            Files.move(backups.directory().resolve(name), directory.resolve(name));
+        }
+
+        try (StorageCluster copy = StorageCluster.start(directory.resolve("copy"), 1, Map.of())) {
+            assertThatThrownBy(() -> copy.query("ALTER TABLE pg_log.audit_log DROP PARTITION (day > '2000-01-01')"))
+                    .hasMessageContaining("the restored backup may have");
+        }
+    }
+
+    @Test
     void lostVectorFileListsEachPartitionThatNeedsIt() throws Exception {
         cluster.query(
                 "CREATE TABLE parcels PARTITIONED BY (depot) AS SELECT i, i % 3 AS depot FROM generate_series(1, 3000) i");
