@@ -88,6 +88,25 @@ class SecurityBarrierTest {
                 .hasSize(1000);
     }
 
+    /** The order of the files shows in that of tied rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM %s ORDER BY id DESC LIMIT 8",
+                "SELECT * FROM (SELECT * FROM %s LIMIT 9) f ORDER BY id LIMIT 8"
+            })
+    void filesAreNotOrderedByTheBoundsOfHiddenRows(String template) {
+        String view = ORDERS.replace("orders", "updated_orders");
+        for (BarrierPruning pruning : List.of(BarrierPruning.DEFERRED, BarrierPruning.NONE)) {
+            assertThat(planView(template.formatted(view), pruning, true, Set.of())
+                            .scans()
+                            .getFirst()
+                            .files())
+                    .isEqualTo(
+                            planView("SELECT * FROM " + view).scans().getFirst().files());
+        }
+    }
+
     @Test
     void indexIsNotUsedIfItCoversHiddenPartitions() {
         assertThat(asksForIndex("(SELECT * FROM shipments ORDER BY id, status) v"))

@@ -18,6 +18,7 @@ import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.proto.AuditRecord;
 import io.nyala.runtime.setting.Setting;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -93,6 +94,11 @@ final class StatementAudit {
             session.getTransaction().getPendingChanges().addAuditRecord(index, changeRecord);
         }
         AuditRecord.Builder record = changeRecord;
+        if (change instanceof Change.SetWorkerLifecycle set) {
+            // The text may have parameters in place of both.
+            record.addObjectNames(set.workerName())
+                    .setDetail(commandName + " (" + set.lifecycle().name().toLowerCase(Locale.ROOT) + ")");
+        }
         Stream.of(before, after)
                 .flatMap(snapshot ->
                         streamObjectIds(change, snapshot).flatMap(objectId -> findName(snapshot, objectId).stream()))

@@ -63,6 +63,7 @@ public final class PartitionPruner {
     private final IdentityHashMap<TableScan, PrunedScan> filesByScan = new IdentityHashMap<>();
     private final Map<RangesKey, ScanRanges> rangesByColumn = new HashMap<>();
     private final Map<Column, SortKey> preferredOrders = new HashMap<>();
+    private final Set<Integer> unorderedTableIds = new HashSet<>();
 
     public PartitionPruner(PlanningContext context) {
         this.context = context;
@@ -106,7 +107,7 @@ public final class PartitionPruner {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
-        if (key == null || minRowCount != Long.MAX_VALUE) {
+        if (key == null || minRowCount != Long.MAX_VALUE || unorderedTableIds.contains((int) scan.tableId())) {
             return pruned.listFiles(minRowCount);
         }
         ScanBounds scanBounds = createScanBounds(scan);
@@ -146,6 +147,11 @@ public final class PartitionPruner {
     public boolean hasIndex(TableScan scan, ScanColumn column, int keyCount) {
         return context.isEnabled(OptionalRule.PRUNE_PARTITIONS)
                 && indexes.findIndex(pruneScan(scan), column, keyCount) != null;
+    }
+
+    /** Makes listFiles ignore the order of any TopN for the statement's scans of tableId. */
+    public void disableOrdering(int tableId) {
+        unorderedTableIds.add(tableId);
     }
 
     void preferOrder(SortKey key) {

@@ -15,7 +15,6 @@ import io.nyala.optimizer.partition.PruneTopFiles;
 import io.nyala.optimizer.rollup.UseRollups;
 import io.nyala.optimizer.rule.AggregateEagerly;
 import io.nyala.optimizer.rule.CascadeGroupingSets;
-import io.nyala.optimizer.rule.DisableHiddenIndexes;
 import io.nyala.optimizer.rule.FactorSums;
 import io.nyala.optimizer.rule.FilterRanksEarly;
 import io.nyala.optimizer.rule.FixRecursionColumns;
@@ -32,6 +31,7 @@ import io.nyala.optimizer.rule.RemoveRedundantKeys;
 import io.nyala.optimizer.rule.RemoveRedundantOperators;
 import io.nyala.optimizer.rule.RemoveUnusedSorts;
 import io.nyala.optimizer.rule.RestrictBarrierPruning;
+import io.nyala.optimizer.rule.RestrictHiddenScans;
 import io.nyala.optimizer.rule.SimplifyExpressions;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
 import io.nyala.optimizer.rule.SplitDistinctAggregates;
@@ -121,7 +121,8 @@ final class OptimizerPasses {
                     SIMPLIFY_EXPRESSIONS,
                     PUSH_PREDICATES,
                     RESTRICT_BARRIER_PRUNING,
-                    runAlways(state -> new DisableHiddenIndexes(state.pruner())).requireAny(PlanFeature.BARRIER),
+                    runAlways(state -> new RestrictHiddenScans(state.pruner(), state.sharedPlans()))
+                            .requireAny(PlanFeature.BARRIER),
                     runIfEnabled(OptionalRule.PRUNE_PARTITIONS, state -> new FoldExtremes(state.pruner()))
                             .requireAny(PlanFeature.AGGREGATE_WITHOUT_KEYS)),
             createPhase(

@@ -98,6 +98,19 @@ class AuditLogTest {
     }
 
     @Test
+    void recordOfALifecycleNamesItAndItsWorker() throws SQLException {
+        try (PreparedStatement call = admin.prepareStatement("CALL system.set_worker_lifecycle(?, ?)")) {
+            call.setString(1, "worker-2");
+            call.setString(2, "active");
+            call.execute();
+        }
+
+        String sql = "SELECT detail, object_names FROM system.audit_log WHERE text ~ 'set_worker_lifecycle'";
+        Await.waitUntil("the audit log has the call", () -> !query(admin, sql).isEmpty());
+        assertThat(query(admin, sql)).containsExactly("CALL (active)|{worker-2}");
+    }
+
+    @Test
     void loginsAndDenialsAreRecordedWithoutPasswords() throws SQLException {
         query(admin, "CREATE USER lee PASSWORD 'secret'\n'-2' CONNECTION LIMIT 5");
         assertThatThrownBy(() -> logIn("lee", "secret-3")).isInstanceOf(SQLException.class);
