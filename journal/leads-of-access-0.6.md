@@ -45,3 +45,8 @@ One worker, two OpenLDAP servers with `ldaps`, and an issuer, all on loopback. E
 | Tokens with an unknown key arrive during the outage | They fail, and valid tokens still succeed |
 
 The end of the 8 hours of tolerance was not tried. A worker reads `jwks_uri` once, so an issuer that moves it needs a restart of the workers.
+
+## Not settled
+
+A model tester's run with workers of 0.5 and 0.6 lost five denials of two removed workers. One ran 0.5, which hands over no records at its removal. The release of the other was not recorded, and a run with 0.6 alone lost none.
+It has not been repeated.

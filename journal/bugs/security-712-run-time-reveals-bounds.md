@@ -11,7 +11,7 @@ The same mistake was in three more paths:
 
 | Path | Now |
 |---|---|
-| An index also covers hidden partitions, and a lookup is slower if it finds its key there | `DisableHiddenIndexes` turns the table's indexes off for the statement |
+| An index also covers hidden partitions, and a lookup is slower if it finds its key there | `RestrictHiddenScans` turns the table's indexes off for the statement |
 | The search for a new primary key, by a role that cannot read all keys | It scans all keys of the partitions that the statement writes. An upsert skips partitions only through a key query, which `DO NOTHING` and small tables do not get |
 | A load label's digest of a source scan ran without a barrier. Below a join it covered the hidden rows that the reader's conditions selected, so 42710 for a repetition showed whether a new hidden row matched | The reader's conditions apply above a barrier, and not at all if the scan emits hidden rows |
 
