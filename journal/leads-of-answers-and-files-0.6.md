@@ -15,6 +15,8 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 | `MOVE 0` | [answer-1106](bugs/answer-1106-move-zero.md) |
 | A script with a byte order mark | [lake-1107](bugs/lake-1107-script-with-byte-order-mark.md) |
 | Errors that name `nyala_load_staging` | [lake-1108](bugs/lake-1108-upsert-error-names-staging-table.md) |
+| A rename that reuses a name of the name mapping | [lake-1109](bugs/lake-1109-reused-name-in-name-mapping.md) |
+| Two spellings of a key that the files store | [lake-1110](bugs/lake-1110-two-spellings-of-a-stored-key.md) |
 | Wrong statistics from Polars | [lake-1143](bugs/lake-1143-float-bounds-of-polars.md) |
 
 ## Fixed earlier
@@ -61,4 +63,5 @@ A deadlock in the flush of buffered upserts at a `SAVEPOINT`; a commit error at 
 ## The enumerating tests
 
 `StoredDefinitionTest` takes views, materialized views, policies and both forms of function through renames, moves, drops, `UNDROP` and changes of type, and then through a dump and restore, for an owner and a restricted role.
+It lacked primary keys, rollups and prepared statements, which now have cases of their own, and pass.
 `DefinitionEffectTest` shows that no listing, `EXPLAIN`, `PREPARE` or `CREATE` runs a call. It lacked `CREATE FUNCTION`, `LIKE`, `SHOW CREATE TABLE`, `pg_get_expr` and the `EXPLAIN` of `UPDATE` and `MERGE`, which pass.

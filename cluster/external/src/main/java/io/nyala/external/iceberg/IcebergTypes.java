@@ -7,6 +7,7 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
@@ -115,7 +116,10 @@ final class IcebergTypes {
                 name,
                 mapped == null
                         ? unmappedNames
-                        : mapped.names().stream().sorted().toList()));
+                        : mapped.names().stream()
+                                .sorted(Comparator.<String, Boolean>comparing(field.name()::equals)
+                                        .thenComparing(Comparator.naturalOrder()))
+                                .toList()));
         Type type = field.type();
         while (type.isListType()) {
             type = type.asListType().elementType();

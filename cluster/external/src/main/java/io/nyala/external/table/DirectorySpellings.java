@@ -12,14 +12,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** Refuses directories that an inferred type of their key would merge, such as depot=7 and depot=007. */
 final class DirectorySpellings {
     private DirectorySpellings() {}
 
-    /** @param pathsInTree those of all files, whose values parser accepts */
-    static void checkPaths(Stream<String> pathsInTree, List<Column> partitionKey, PartitionPath.ValueParser parser) {
+    /**
+     * @param pathsInTree those of all files, whose values parser accepts
+     * @param isStored whether the files in a directory have a column themselves, so that its type and value do not come from the name
+     */
+    static void checkPaths(
+            Stream<String> pathsInTree,
+            List<Column> partitionKey,
+            PartitionPath.ValueParser parser,
+            BiPredicate<PartitionPath.Assignment, Column> isStored) {
         ColumnCoverage coverage = ColumnCoverage.parseOption(null, _ -> {});
         Map<Column, Map<Object, PartitionPath.Assignment>> assignmentsByValue = new HashMap<>();
         pathsInTree
@@ -34,7 +42,9 @@ final class DirectorySpellings {
                                     : assignmentsByValue
                                             .computeIfAbsent(column, _ -> new TreeMap<>(Values::compareValues))
                                             .putIfAbsent(value, assignment);
-                            if (first != null && !Objects.equals(first.text(), assignment.text())) {
+                            if (first != null
+                                    && !Objects.equals(first.text(), assignment.text())
+                                    && !(isStored.test(first, column) && isStored.test(assignment, column))) {
                                 throw new NyalaException(
                                                 SqlState.DATA_EXCEPTION,
                                                 "the directories \"%s\" and \"%s\" are the same value of type %s"

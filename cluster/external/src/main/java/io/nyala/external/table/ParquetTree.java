@@ -203,7 +203,10 @@ public final class ParquetTree implements TableSource {
                 && (!addedObjects.isEmpty()
                         || !RefreshState.readState(table).sourceState().equals(STATE))) {
             DirectorySpellings.checkPaths(
-                    objectsByKey.values().stream().map(this::getPathInTree), layout.partitionKey(), valueParser);
+                    objectsByKey.values().stream().map(this::getPathInTree),
+                    layout.partitionKey(),
+                    valueParser,
+                    (assignment, column) -> isStored(assignment, column, layout));
         }
         return new Difference(
                 table.streamFiles()
@@ -213,6 +216,19 @@ public final class ParquetTree implements TableSource {
                         .toList(),
                 addedFiles,
                 STATE);
+    }
+
+    /** Whether the first file below the directory of assignment has column. */
+    private boolean isStored(PartitionPath.Assignment assignment, Column column, WriteLayout layout) {
+        ObjectInfo first = objectsByKey.values().stream()
+                .filter(object ->
+                        PartitionPath.parseAssignments(getPathInTree(object)).contains(assignment))
+                .findFirst()
+                .orElseThrow();
+        return readFooter(
+                first,
+                footer -> ColumnMatcher.matchColumns(footer.schema(), layout.columns(), coverage)
+                        .containsKey(column));
     }
 
     /** Reads the footers of the present files. Returns, by file id, those whose entries differ from what they give now. */

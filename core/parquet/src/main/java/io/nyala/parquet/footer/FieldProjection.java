@@ -25,7 +25,8 @@ public record FieldProjection(List<Field> fields) {
     private static final int UUID_BYTES = 16;
     /**
      * @param parentId the enclosing field; the element of a list is no field
-     * @param fileNames the names that identify the field in a file without field ids
+     * @param fileNames the names that identify the field in a file without field ids, with the current one last. A file
+     *     that also has a former one was written while the current name belonged to another field
      */
     public record Field(int parentId, int id, String name, List<String> fileNames) {}
 
@@ -154,10 +155,15 @@ public record FieldProjection(List<Field> fields) {
         ParquetFormatException.checkFormat(
                 hasIds || !field.fileNames.isEmpty(),
                 "it has no field ids, and its table has no name mapping for field " + field.id);
+        if (!hasIds) {
+            return field.fileNames.stream()
+                    .filter(names::contains)
+                    .findFirst()
+                    .map(names::indexOf)
+                    .orElse(-1);
+        }
         for (int index = 0; index < names.size(); index++) {
-            if (hasIds
-                    ? Objects.equals(schema.fieldIdsByPath().get(appendName(path, names.get(index))), field.id)
-                    : field.fileNames.contains(names.get(index))) {
+            if (Objects.equals(schema.fieldIdsByPath().get(appendName(path, names.get(index))), field.id)) {
                 return index;
             }
         }

@@ -105,6 +105,47 @@ class StoredDefinitionTest extends ClientTestBase {
         assertThat(readAll(tableName)).as(dump.output()).isEqualTo(expectedRows);
     }
 
+    /** Each change leaves the table as depots (code, docks, rate) in the test's schema. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE depots RENAME TO other; ALTER TABLE other RENAME docks TO spare, RENAME rate TO docks;"
+                        + " ALTER TABLE other RENAME docks TO rate, RENAME spare TO docks; ALTER TABLE other RENAME TO depots",
+                "ALTER TABLE depots SET SCHEMA %1$s_lib; ALTER TABLE %1$s_lib.depots SET SCHEMA %1$s",
+                "DROP TABLE depots; UNDROP TABLE depots",
+                "ALTER TABLE depots DROP note",
+                "ALTER TABLE depots ALTER code TYPE bigint, ALTER docks TYPE bigint, ALTER rate TYPE numeric(12,2)"
+            })
+    void keyRollupIndexAndPreparedStatementSurviveAChangeAndARestore(String change) throws Exception {
+        String sql = "SELECT docks, sum(rate)::text FROM depots GROUP BY docks ORDER BY 1";
+        execute("""
+                CREATE TABLE depots (note text, code int PRIMARY KEY, docks int, rate numeric(6,2));
+                INSERT INTO depots VALUES ('a', 1, 2, 1.25), ('b', 2, 2, 2), ('c', 3, 5, 2);
+                CREATE ROLLUP by_docks AS SELECT docks, sum(rate) FROM depots GROUP BY docks;
+                CREATE INDEX docks_index ON depots (docks);
+                PREPARE totals AS SELECT string_agg(docks || '|' || sum, ' ' ORDER BY docks) FROM (%s) s""".formatted(sql));
+
+        execute(change.formatted(schemaName));
+
+        for (boolean isRestored : List.of(false, true)) {
+            if (isRestored) {
+                ProcessResult dump = runDump();
+                execute("DROP SCHEMA %1$s, %1$s_lib CASCADE".formatted(schemaName));
+                assertThat(runClient(dump.output(), "psql", "--no-psqlrc", "--quiet")
+                                .output())
+                        .as(dump.output())
+                        .doesNotContain("ERROR");
+            }
+            assertThat(query(sql)).containsExactly("2|3.25", "5|2.00");
+            assertThat(query("EXECUTE totals")).containsExactly("2|3.25 5|2.00");
+            assertThat(
+                            query(
+                                    "SELECT indexname FROM pg_indexes WHERE schemaname = current_schema AND tablename = 'depots'"))
+                    .containsExactlyInAnyOrder("depots_pkey", "by_docks", "docks_index");
+            assertFails("INSERT INTO depots (code) VALUES (1)", "23505");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT 1 | DROP FUNCTION %1$s_lib.get_tax | 2BP01 | function "get_gross(bigint)"

@@ -135,6 +135,15 @@ class ForeignValuesTest extends LakeTestBase {
                 .hasMessageContaining("stored as -56");
     }
 
+    @Test
+    void directoriesMaySpellAValueOfTheirFilesInTwoWays() throws Exception {
+        for (String text : List.of("2026-01-01", "2026-01-01 00%3A00%3A00")) {
+            writeParquet(directory.resolve("k=" + text + "/a.parquet"), "SELECT 1 AS id, TIMESTAMP '2026-01-01' AS k");
+        }
+        execute(formatCreate());
+        assertThat(queryRows("SELECT count(*) FROM e WHERE k = '2026-01-01'")).containsExactly("2");
+    }
+
     @ParameterizedTest
     @CsvSource({"7, 007", "1.1, 1.10"})
     void refreshMergesNoDirectories(String first, String second) throws Exception {

@@ -76,6 +76,24 @@ class IcebergEntriesTest extends IcebergTestBase {
     }
 
     @Test
+    void fileWithTwoNamesOfAFieldIsReadByTheEarlierOne() throws Exception {
+        Table table = createTable("t", SCHEMA, BY_REGION, 2);
+        table.updateSchema().addColumn("fixed_code", Types.StringType.get()).commit();
+        table.updateProperties()
+                .set("schema.name-mapping.default", NameMappingParser.toJson(MappingUtil.create(table.schema())))
+                .commit();
+        addFile(
+                table,
+                writeParquet(
+                        directory.resolve("a.parquet"), "SELECT 1 AS id, 'dropped' AS code, 'kept' AS fixed_code"));
+        table.updateSchema().deleteColumn("code").commit();
+        table.updateSchema().renameColumn("fixed_code", "code").commit();
+        addFile(table, writeParquet(directory.resolve("b.parquet"), "SELECT 2 AS id, 'new' AS code"));
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT code FROM t ORDER BY id")).containsExactly("kept", "new");
+    }
+
+    @Test
     void nestedFieldThatOnlyThePartitionHasGetsItsValue() throws Exception {
         Types.StructType address = Types.StructType.of(
                 optional(5, "region", Types.StringType.get()), optional(6, "zip", Types.IntegerType.get()));
