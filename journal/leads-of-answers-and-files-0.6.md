@@ -40,6 +40,7 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 | Lead | Reason |
 |---|---|
 | The restore of a view that names itself in a literal | Run. It fails with 42P01 and names the view. A dump of the same view fails alike on PostgreSQL 15 |
+| A recursive function of 0.5 fails `pg_dump` | Read. Every call of it fails with 54001, and its dump could not restore. The error names it, and its hint now says to drop it |
 | Two keys named `t_pkey` | Run. A key is found through its table, so `ON CONFLICT ON CONSTRAINT`, `DROP INDEX` of an index with that name, and a dump and restore all work. Numbering the names, as PostgreSQL does, would break scripts that rotate tables and name the key. A restore into PostgreSQL needs distinct names |
 | A materialized view over a dropped view cannot be restored | Run. `UNDROP` refuses it by name, as documented. Views have no history, and binding its query to a new view of the same name would change its meaning |
 | `DROP INDEX` after `CREATE INDEX` on a temporary table | Run. The notice says that no index was created, so `DROP INDEX` fails with 42704, or drops a permanent index of that name. No result depends on an index. `docs/indexes.md` now says that the name stays free |

@@ -14,7 +14,7 @@ When the cluster reaches level 7, `FormerFunctions` appends to each such functio
 `RETURN`, the form in which 0.5 printed every function. A literal that no caller has recorded, and `'now'` or `'today'`, is read by each statement, also through a view. A direct call also looks up a name
 whose recorded object has been dropped; the first version failed it with 42P01.
 
-If callers disagree, a policy wins, then a view of the function's owner, then the oldest. A policy always keeps a value that it has recorded, so neither the upgrade nor `SET TimeZone` moves its bound.
+If callers disagree, those of the function's owner and of superusers win, then views, then the oldest. A policy always keeps a value that it has recorded, so neither the upgrade nor `SET TimeZone` moves its bound.
 
 **Rejected.**
 
@@ -24,7 +24,7 @@ If callers disagree, a policy wins, then a view of the function's owner, then th
 - Looking up the callers' values at each call: `CREATE VIEW` or `DROP VIEW` by any role would change what the function returns to all others.
 
 **Cost.** Feature level 7. Until then a `RETURN` body with such a literal is refused, and a view keeps its own value. At that level the direct calls of a quoted function of 0.5 that has a view or
-policy stop following the session's zone, and a view that disagreed with another caller changes its rows. Of two policies that disagree, the newer cannot be dumped until the function is replaced.
+policy stop following the session's zone, and a view that disagreed with another caller changes its rows. A policy that disagrees with the function cannot be dumped until the function is replaced.
 
 **Test.** `FunctionDefinitionTest` and `FormerDefinitionTest`, whose three cases named `upgrade...` failed without the conversion. They replace `FormerFunctionTest`. A cluster of 0.5 was also upgraded once
 by a script: a view, a materialized view, a policy and the direct call each had 33 rows in UTC and Asia/Tokyo, also after a restart, and `pg_dump` succeeded in UTC.

@@ -146,10 +146,41 @@ class FormerDefinitionTest {
         for (String zone : ZONES) {
             assertThat(evaluateView(olderPolicy, zone)).isEqualTo(TOKYO_EPOCH_MICROS);
             assertThat(evaluateView(newerPolicy, zone)).isEqualTo(0L);
-            assertThat(evaluateView(view, zone)).isEqualTo(evaluateCall(zone)).isEqualTo(TOKYO_EPOCH_MICROS);
-            assertThat(printView(olderPolicy, zone).problem()).isNull();
+            assertThat(evaluateView(view, zone)).isEqualTo(evaluateCall(zone)).isEqualTo(1L);
             assertThat(printView(newerPolicy, zone).problem()).isNotNull();
         }
+    }
+
+    @Test
+    void olderCallersOfAnotherRoleChangeNoViewOfTheOwner() {
+        int otherId = VIEW_ID + 1;
+        createFunction(FUNCTION_ID, "get_time", "'1970-01-01'", Map.of());
+        createView(defineCaller("get_time", FUNCTION_ID, "1970-01-01", TOKYO_EPOCH_MICROS));
+        ViewMetadata policy = createCallingPolicy(VIEW_ID + 2, TOKYO_EPOCH_MICROS);
+        snapshot = snapshot.withUncommitted(List.of(
+                new Change.CreateRole(new Role(otherId, "other", false, true, null, List.of())),
+                new Change.SetOwner(TABLE_ID, otherId),
+                new Change.SetOwner(VIEW_ID, otherId),
+                new Change.CreateView(
+                        VIEW_ID + 3,
+                        SCHEMA_ID,
+                        "own",
+                        OWNER_ID,
+                        defineCaller("get_time", FUNCTION_ID, "1970-01-01", 1))));
+        raiseFeatureLevel();
+        assertThat(evaluateView(
+                        (ViewMetadata) snapshot.findRelation(VIEW_ID + 3).orElseThrow(), "UTC"))
+                .isEqualTo(1L);
+        assertThat(evaluateView(policy, "UTC")).isEqualTo(TOKYO_EPOCH_MICROS);
+    }
+
+    @Test
+    void policyAloneGivesAFunctionItsValue() {
+        createFunction(FUNCTION_ID, "get_time", "'1970-01-01'", Map.of());
+        ViewMetadata policy = createCallingPolicy(VIEW_ID, TOKYO_EPOCH_MICROS);
+        raiseFeatureLevel();
+        assertThat(evaluateCall("UTC")).isEqualTo(TOKYO_EPOCH_MICROS);
+        assertThat(printView(policy, "UTC").problem()).isNull();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.nyala.metadata.legacy;
 
 import com.google.protobuf.ByteString;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.dependency.Dependents;
@@ -39,14 +40,20 @@ public final class FormerFunctions {
                 .toList();
     }
 
-    /** If callers disagree, a policy precedes a view of the function's owner, which precedes other views. The oldest wins a tie. */
+    /**
+     * If callers disagree, those of the function's owner or of a superuser win, then views, and then the oldest. A policy keeps
+     * its own values in any case.
+     */
     private static ByteString encodeValues(MetadataSnapshot snapshot, CatalogObject function) {
         Map<List<Object>, Object> values = new LinkedHashMap<>();
         Dependents.listStoredQueryCallers(snapshot, function.id()).stream()
                 .filter(caller -> !caller.isTemporary())
-                .sorted(Comparator.comparing((ViewMetadata caller) ->
-                                snapshot.findRelation(caller.getId()).isPresent())
-                        .thenComparing(caller -> caller.getOwnerId() != function.ownerId())
+                .sorted(Comparator.comparing((ViewMetadata caller) -> caller.getOwnerId() != function.ownerId()
+                                && snapshot.findRole(caller.getOwnerId())
+                                        .filter(Role::superuser)
+                                        .isEmpty())
+                        .thenComparing(
+                                caller -> snapshot.findRelation(caller.getId()).isEmpty())
                         .thenComparingInt(ViewMetadata::getId))
                 .forEach(caller ->
                         FunctionCalls.readLiteralValues(caller.getDefinition()).forEach(values::putIfAbsent));

@@ -97,19 +97,21 @@ public record SqlFunction(
             snapshot.checkFeature(Feature.BOUND_FUNCTION_BODIES, "a literal of a time or an object name after RETURN");
         }
         boolean hasForm = snapshot.hasFeature(Feature.BOUND_FUNCTION_BODIES);
-        BinaryWriter writer = new BinaryWriter()
-                .writeFields(
-                        hasForm ? FORMAT_VERSION : FIRST_FORMAT_VERSION,
-                        name,
-                        parameterNames,
-                        parameterTypes,
-                        returnType,
-                        isStrict,
-                        bodyText,
-                        calledIdsByName);
+        BinaryWriter writer =
+                writeDeclaration(new BinaryWriter().writeFields(hasForm ? FORMAT_VERSION : FIRST_FORMAT_VERSION));
         if (hasForm) {
             ViewBindings.writeLiteralValues(writer.writeFields(bodyForm != BodyForm.RETURN), literalValues);
         }
         return writer.toBytes();
+    }
+
+    /** Returns the fields that are equal after each execution of one CREATE FUNCTION, at any time and any feature level. */
+    public ByteString encodeDeclaration() {
+        return writeDeclaration(new BinaryWriter()).toBytes();
+    }
+
+    private BinaryWriter writeDeclaration(BinaryWriter writer) {
+        return writer.writeFields(
+                name, parameterNames, parameterTypes, returnType, isStrict, bodyText, calledIdsByName);
     }
 }

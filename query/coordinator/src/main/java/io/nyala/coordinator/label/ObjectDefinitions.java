@@ -1,10 +1,12 @@
 package io.nyala.coordinator.label;
 
+import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.coordinator.derived.AutomaticRollups;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -60,7 +62,9 @@ final class ObjectDefinitions {
                         object.formatName(),
                         findOwnerName(snapshot, objectId).orElseThrow(),
                         object.columnIds(),
-                        object.definition()));
+                        object.kind() == ObjectKind.FUNCTION
+                                ? SqlFunction.decodeFunction(object).encodeDeclaration()
+                                : object.definition()));
     }
 
     static Optional<String> findOwnerName(MetadataSnapshot snapshot, int objectId) {

@@ -36,6 +36,6 @@ final class DumpedDefinitions {
     private static NyalaException createError(String message) {
         return new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, message)
                 .withHint(
-                        "SHOW CREATE VIEW, SHOW FUNCTIONS or pg_policies shows its text. Define it again, or leave it out with pg_dump --exclude-table or --exclude-schema.");
+                        "SHOW CREATE VIEW, SHOW FUNCTIONS or pg_policies shows its text. Define it again or drop it, or leave its table, view or schema out with pg_dump --exclude-table or --exclude-schema.");
     }
 }

@@ -33,6 +33,19 @@ class FunctionDefinitionTest extends ClientTestBase {
         assertThat(query(query)).containsExactly(expectedRow);
     }
 
+    /** The stored bytes of the two executions differ, as they do before and after an upgrade. */
+    @Test
+    void repeatedReplacementUnderALoadLabelIsSkipped() throws Exception {
+        String script = "BEGIN; SET LOCAL load_label = 'job'; INSERT INTO events VALUES (1);"
+                + " CREATE OR REPLACE FUNCTION get_start() RETURNS timestamptz RETURN 'now'; COMMIT";
+        execute("CREATE TABLE events (id int)", "CREATE FUNCTION get_start() RETURNS timestamptz RETURN now()", script);
+        List<String> expectedRows = query("SELECT count(*), get_start() FROM events");
+
+        execute(script);
+
+        assertThat(query("SELECT count(*), get_start() FROM events")).isEqualTo(expectedRows);
+    }
+
     @Test
     void quotedBodyIsReadByEachStatement() throws Exception {
         String reader = schemaName + "_reader";
