@@ -1,5 +1,6 @@
 package io.nyala.storage.local;
 
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StorageDirectories implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageDirectories.class);
+    private static final String IDENTITY_FILE_NAME = "disk-identities";
 
     @FunctionalInterface
     interface MountFinder {
@@ -61,7 +63,7 @@ public final class StorageDirectories implements AutoCloseable {
         lockedPathsByFileKey.put(readFileKey(dataDirectory), this.dataDirectory);
         checkNoReplicaIsOmitted();
         mountPoints = new PathRecords(this.dataDirectory.resolve("mount-points"), this.paths);
-        diskIdentities = new PathRecords(this.dataDirectory.resolve("disk-identities"), this.paths);
+        diskIdentities = new PathRecords(this.dataDirectory.resolve(IDENTITY_FILE_NAME), this.paths);
         ownDiskIdentities.addAll(diskIdentities.copyValues());
     }
 
@@ -114,6 +116,20 @@ public final class StorageDirectories implements AutoCloseable {
         if (clusterIdentity.checkPeer(dataDirectory.toString(), ownerId) != null && countReplicas(dataDirectory) > 0) {
             throw new IOException(describeForeignDirectory(Disk.getReplicaRoot(dataDirectory), ownerId));
         }
+        // A copy of the data directory has other inodes, so the record of its original proves nothing.
+        String copyPrefix = DirectoryOrigin.readCopyMillis(dataDirectory) + ":";
+        String knownIdentity = diskIdentities.findValue(dataDirectory);
+        if (ownerId == ClusterIdentity.UNKNOWN
+                && knownIdentity != null
+                && knownIdentity.startsWith(copyPrefix)
+                && !knownIdentity.equals(copyPrefix + directory.readDiskIdentity())
+                && countReplicas(dataDirectory) > 0) {
+            throw new IOException(
+                    "%s has been replaced by a directory with replicas of an unknown cluster, since its owner is missing or damaged. Empty it to use it here, or, if they are of this cluster, delete %s and restart"
+                            .formatted(Disk.getReplicaRoot(dataDirectory), dataDirectory.resolve(IDENTITY_FILE_NAME)));
+        }
+        directory.createLayout();
+        diskIdentities.putValue(dataDirectory, copyPrefix + directory.readDiskIdentity());
     }
 
     private String describeForeignDirectory(Path path, long ownerId) {

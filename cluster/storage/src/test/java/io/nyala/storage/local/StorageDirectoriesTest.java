@@ -121,6 +121,25 @@ class StorageDirectoriesTest {
                 .hasMessageContaining("belongs to cluster 0000000000000002");
     }
 
+    @Test
+    void replicasWithoutAnOwnerInTheDataDirectoryAreUsedUnlessOnlyTheyWereReplaced(@TempDir Path root)
+            throws IOException {
+        clusterIdentity.setId(1);
+        createReplica(root);
+        assertThat(listAlerts(root, List.of(root), root)).as("after an upgrade").isEmpty();
+        assertThat(listAlerts(root, List.of(root), root)).as("after a restart").isEmpty();
+
+        Files.move(root.resolve("files"), root.resolve("unmounted"));
+        createReplica(root);
+        assertThatThrownBy(() -> listAlerts(root, List.of(root), root)).hasMessageContaining("of an unknown cluster");
+
+        // The mark of a copy, which is older than its file.
+        Files.writeString(root.resolve("origin"), "1\n");
+        assertThat(listAlerts(root, List.of(root), root))
+                .as("in a copy of the whole directory")
+                .isEmpty();
+    }
+
     /** An only disk stays online after its probe has failed. */
     @Test
     void aDiskThatIsMountedOverAListedOneIsNotChanged(@TempDir Path root) throws IOException {
