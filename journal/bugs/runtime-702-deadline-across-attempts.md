@@ -10,8 +10,25 @@
 
 A first version counted from 7 s before the detection, and ended at 14.6 s. On a loaded machine `IsolatedCoordinatorTest` then took 15.07 s.
 
-**Left.** The original faults were not repeated, since that harness is not in the repository. The refresh that failed after 16.1 s is unexplained. The deadline is per query, and covers failures of nodes; a replica or a link between other workers keeps the rule of two silences.
+**The loss of three of five workers** was repeated under the history checker's clients, on four shared cores: four times a pause of 22 s, a kill and a start.
+The table counts the calls through the two other workers that failed over 15 s after the later of the fault and their own start. One run each; neither had a violation of consistency.
 
-**Cost.** A query can fail at 13.5 s that a further attempt would have answered later.
+| | Load average at the end | Failed calls | Over 15 s | Slowest |
+|---|--:|--:|--:|--:|
+| Before | 94 | 153 | 16 | 26.3 s |
+| With the rule below | 339 | 183 | 3 | 20.7 s |
+
+Fifteen of the 16 were writes that ended with 57P03 for lack of witnesses. Before their wait of 12 s they had spent time that did not count; by the code, on silent workers or behind a lock.
+A refresh that reads its source for 4 s, and then waits 12 s, would explain the original failure after 16.1 s in the same way. That is an inference.
+
+The leader now announces at once that it lacks witnesses. `CatalogCalls` subtracts the part of the statement that overlaps this outage from its 13.5 s, and leaves each request at least 1 s.
+Failing every write once the outage is 10 s old was rejected, since one that begins shortly before the workers return would lose its wait.
+
+**Left.** The three calls of the last row. A keyed insert failed after 20.7 s: its query began only after 7 s, and then met two silences. `FaultDeadline` is per query, not per statement.
+A write failed after 16.1 s, and a read after 15.8 s; neither was traced. A replica or a link between other workers keeps the rule of two silences. No test shows these.
+
+**Cost.** A query can fail at 13.5 s that a further attempt would have answered later. A long write that reaches its commit in an outage of the witnesses waits until that outage is 13 s old, and no longer a further 12 s.
+The announcement has one more field, which 0.5 neither sends nor reads.
 
 **Test.** `SilentWorkersTest.errorComesWithinTheDeadlineOfOneFaultThatSeveralAttemptsMeet`, which takes 15.5 s on 0.5, and `IsolatedCoordinatorTest`.
+`CatalogCallsTest.timeThatOverlapsAnOutageOfTheWitnessesCounts` and `CommitOutcomeSimulationTest.workerLearnsTheAgeOfAnOutageOfTheWitnesses` were written with the rule, and never ran without it.

@@ -91,6 +91,11 @@ public interface MetadataService {
         return true;
     }
 
+    /** Returns for about how long the catalog has lacked a majority of the witnesses, or 0 if it has not said so. Never blocks. */
+    default long getWitnessOutageNanos() {
+        return 0;
+    }
+
     /** Whether this worker's last attempt to store its metadata has failed. */
     default boolean hasStorageFailed() {
         return false;

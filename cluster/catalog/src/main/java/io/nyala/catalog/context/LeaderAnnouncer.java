@@ -30,6 +30,7 @@ public final class LeaderAnnouncer {
                 .setServing(serving)
                 .setProvisional(serving)
                 .clearRecovery()
+                .clearLacksWitnesses()
                 .build();
         workers.getConnectedWorkers().forEach(this::sendAnnouncement);
     }
@@ -37,6 +38,14 @@ public final class LeaderAnnouncer {
     public void announceRecoveryStatus(RecoveryStatus status) {
         if (!status.equals(announcement.getRecovery())) {
             announcement = announcement.toBuilder().setRecovery(status).build();
+            workers.getConnectedWorkers().forEach(this::sendAnnouncement);
+        }
+    }
+
+    public void announceWitnessOutage(boolean lacksWitnesses) {
+        if (lacksWitnesses != announcement.getLacksWitnesses()) {
+            announcement =
+                    announcement.toBuilder().setLacksWitnesses(lacksWitnesses).build();
             workers.getConnectedWorkers().forEach(this::sendAnnouncement);
         }
     }

@@ -163,7 +163,9 @@ public final class CatalogService implements AutoCloseable {
         }
         if (leader != null) {
             leader.handleTick();
-            publishRecoveryStatus(leader.describeWait());
+            RecoveryStatus status = leader.describeWait();
+            announcer.announceWitnessOutage(!status.getReason().isEmpty());
+            publishRecoveryStatus(status);
             return;
         }
         advanceVerification();

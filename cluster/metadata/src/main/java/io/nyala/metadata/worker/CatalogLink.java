@@ -42,6 +42,9 @@ final class CatalogLink implements AutoCloseable {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final long DISCOVERY_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** The leader notices a silent witness this long after its last report. */
+    private static final long WITNESS_DETECTION_NANOS = Duration.ofSeconds(3).toNanos();
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final List<Endpoint> endpoints;
@@ -53,6 +56,9 @@ final class CatalogLink implements AutoCloseable {
     private volatile long outageStartNanos;
     /** The last time at which the leader changed, or a replica answered on a new connection or began to lead. */
     private volatile long progressNanos;
+
+    /** Null unless the leader lacks witnesses. */
+    private volatile @Nullable Long witnessOutageStartNanos;
 
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     /** The replicas that have been silent, and have answered no barrier since. */
@@ -145,6 +151,12 @@ final class CatalogLink implements AutoCloseable {
     /** Returns for how long no replica has served, returned or won an election, or 0 if one serves. */
     long getStalledNanos() {
         return leader != null ? 0 : controlLoop.getNanos() - progressNanos;
+    }
+
+    /** See MetadataService.getWitnessOutageNanos. */
+    long getWitnessOutageNanos() {
+        Long startNanos = witnessOutageStartNanos;
+        return startNanos == null ? 0 : controlLoop.getNanos() - startNanos;
     }
 
     List<NodeAddress> listAddresses() {
@@ -299,6 +311,14 @@ final class CatalogLink implements AutoCloseable {
                 || endpoints.stream()
                         .anyMatch(endpoint ->
                                 endpoint.address.equals(newLeader.address()) && endpoint.announcement.getProvisional());
+        if (newLeader == null
+                || endpoints.stream()
+                        .noneMatch(endpoint -> endpoint.address.equals(newLeader.address())
+                                && endpoint.announcement.getLacksWitnesses())) {
+            witnessOutageStartNanos = null;
+        } else if (witnessOutageStartNanos == null) {
+            witnessOutageStartNanos = controlLoop.getNanos() - WITNESS_DETECTION_NANOS;
+        }
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = controlLoop.getNanos();
             progressNanos = outageStartNanos;

@@ -167,6 +167,7 @@ final class CommitAttempt {
             return;
         }
         if (wasRefused && undecidedCount == 0 && deadlineNanos - controlLoop.getNanos() < LAST_ANSWER_NANOS) {
+            giveUp();
             return;
         }
         Optional<String> levelObstacle = metadata.findLevelObstacle();

@@ -37,7 +37,6 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -46,10 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -64,7 +61,6 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     private static final Logger LOG = LoggerFactory.getLogger(WorkerMetadataService.class);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration LOCAL_APPLY_TIMEOUT = Duration.ofSeconds(1);
     private static final int BACKGROUND_THREAD_COUNT = 3;
     private static final int OBJECT_ID_BLOCK_SIZE = 64;
 
@@ -84,7 +80,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private final Queue<Integer> unusedObjectIds = new ConcurrentLinkedQueue<>();
     private final Set<Long> retainedWriteIds = new ConcurrentSkipListSet<>();
     private final Set<Long> abortedWriteIds = ConcurrentHashMap.newKeySet();
-    private final NavigableMap<Long, CompletableFuture<Void>> versionWaiters = new ConcurrentSkipListMap<>();
+    private final VersionWaiters versionWaiters = new VersionWaiters(this::getSnapshot);
     private final List<Registration> registrations = new ArrayList<>();
     private CatalogLink.@Nullable Leader synchronizedLeader;
     private CompletableFuture<?> runningSynchronization = CompletableFuture.completedFuture(null);
@@ -232,7 +228,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
             Duration timeout) {
         try {
             return submitCommit(changes, writeIds, sync, client, timeout)
-                    .thenCompose(result -> waitForVersion(result.version()).thenApply(_ -> result))
+                    .thenCompose(result ->
+                            versionWaiters.waitForVersion(result.version()).thenApply(_ -> result))
                     .join();
         } catch (CompletionException e) {
             throw NyalaException.from(e);
@@ -294,6 +291,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     @Override
     public boolean hasStorageFailed() {
         return metadata.hasStorageFailed();
+    }
+
+    @Override
+    public long getWitnessOutageNanos() {
+        return link.getWitnessOutageNanos();
     }
 
     @Override
@@ -359,8 +361,7 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private WorkerMetadataService startComponents() {
         ControlLoop controlLoop = transport.getControlLoop();
         metadata.setDurabilityListener(() -> controlLoop.execute(link::sendReports));
-        metadata.addSnapshotListener(snapshot ->
-                versionWaiters.headMap(snapshot.getVersion(), true).values().forEach(waiter -> waiter.complete(null)));
+        metadata.addSnapshotListener(versionWaiters::handleSnapshot);
         registrations.add(link.addLeaderListener(() -> {
             synchronizer.resubscribe();
             synchronizeWithLeader();
@@ -444,15 +445,6 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     private CompletableFuture<CommitResponse> sendOperations(
             List<Operation> operations, CommitRequest.Builder request, Duration timeout) {
         return new CommitAttempt(transport, link, metadata, request, operations, null, timeout, runtime).start();
-    }
-
-    private CompletableFuture<Void> waitForVersion(long version) {
-        CompletableFuture<Void> waiter = versionWaiters.computeIfAbsent(version, _ -> new CompletableFuture<>());
-        if (getSnapshot().getVersion() >= version) {
-            waiter.complete(null);
-        }
-        return waiter.completeOnTimeout(null, LOCAL_APPLY_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .whenComplete((_, _) -> versionWaiters.remove(version));
     }
 
     private WorkerReport.Builder createReport() {

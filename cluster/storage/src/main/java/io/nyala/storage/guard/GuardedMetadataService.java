@@ -182,6 +182,11 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
+    public long getWitnessOutageNanos() {
+        return delegate.getWitnessOutageNanos();
+    }
+
+    @Override
     public boolean isStorageBlocked() {
         return delegate.isStorageBlocked();
     }

@@ -182,7 +182,7 @@ public final class FileLocker {
             }
             checkTimeouts(startNanos);
             // The requests of a long wait must not use up the statement's time for the catalog.
-            session.getCatalogCalls().beginStatement();
+            session.getCatalogCalls().resetWait();
             LockSupport.parkNanos(
                     POLL_INTERVAL.toNanos() * Math.min(1 + earlierRequestCount * earlierRequestCount, MAX_POLL_FACTOR));
         }

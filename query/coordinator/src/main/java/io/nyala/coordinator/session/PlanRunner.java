@@ -342,10 +342,12 @@ public final class PlanRunner implements SourceQuery.Runner {
                 options,
                 session.getCatalogCalls().createWriteOpener(() -> writesTemporaryTable(plan)));
         try {
-            return session.getCancellation()
-                    .runCancellable(
-                            query::cancelQuery,
-                            () -> session.getServices().runner().runQuery(request, query));
+            return MetadataRepairWait.callWithRetries(
+                    session,
+                    () -> session.getCancellation()
+                            .runCancellable(
+                                    query::cancelQuery,
+                                    () -> session.getServices().runner().runQuery(request, query)));
         } catch (NyalaException e) {
             if (e.hasKind(ErrorKind.CORRUPTION)) {
                 checkVersionsAreRetained(plan);

@@ -101,7 +101,7 @@ public final class StatementScopes {
                             SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
                     .withHint("The transaction might succeed if retried.");
         }
-        session.getCatalogCalls().beginStatement();
+        session.getCatalogCalls().resetWait();
         scope = null;
     }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's calls to the catalog. Those of one statement and of its implicit commit share one timeout with the fence, so
- * that a series of outages cannot add up. Time spent executing does not count. Confined to the session's thread.
+ * that a series of outages cannot add up. Time spent executing counts only during an outage of the witnesses. Confined to the session's thread.
  */
 public final class CatalogCalls {
     /** With the second for which a commit waits for the local replica, this stays below the promised 15 s. */
@@ -35,11 +35,15 @@ public final class CatalogCalls {
     /** After a shorter wait the fence keeps its own timeout, whose error names the silent nodes. */
     private static final Duration MIN_NOTABLE_WAIT = Duration.ofMillis(100);
 
+    /** For the calls that need no witnesses, and for a definite refusal of the others. */
+    private static final Duration MIN_OUTAGE_TIMEOUT = Duration.ofSeconds(1);
+
     private final MetadataService metadata;
     private final BooleanSupplier isSyncMode;
     private final Runnable cancellationCheck;
     private final MonotonicClock clock;
     private long waitedNanos;
+    private long statementStartNanos;
 
     public CatalogCalls(
             MetadataService metadata, BooleanSupplier isSyncMode, Runnable cancellationCheck, MonotonicClock clock) {
@@ -47,6 +51,7 @@ public final class CatalogCalls {
         this.isSyncMode = isSyncMode;
         this.metadata = metadata;
         this.clock = clock;
+        statementStartNanos = clock.getNanos();
     }
 
     public long beginWrite() {
@@ -79,7 +84,7 @@ public final class CatalogCalls {
         long startNanos = clock.getNanos();
         try {
             return metadata.commitChanges(
-                    changes, writeIds, sync, client, findMinimum(remaining, MetadataService.TIMEOUT));
+                    changes, writeIds, sync, client, limitByOutage(findMinimum(remaining, MetadataService.TIMEOUT)));
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }
@@ -127,6 +132,12 @@ public final class CatalogCalls {
     }
 
     public void beginStatement() {
+        statementStartNanos = clock.getNanos();
+        resetWait();
+    }
+
+    /** Renews the statement's timeout, except during an outage of the witnesses. */
+    public void resetWait() {
         waitedNanos = 0;
     }
 
@@ -152,7 +163,8 @@ public final class CatalogCalls {
      */
     private <T> T callBeforeCommit(Function<Duration, T> call, Consumer<T> releaser) {
         long startNanos = clock.getNanos();
-        Duration timeout = Duration.ofNanos(Math.max(0, MetadataService.TIMEOUT.toNanos() - waitedNanos));
+        Duration timeout =
+                limitByOutage(Duration.ofNanos(Math.max(0, MetadataService.TIMEOUT.toNanos() - waitedNanos)));
         CompletableFuture<T> result =
                 CompletableFuture.supplyAsync(() -> call.apply(timeout), Thread::startVirtualThread);
         try {
@@ -163,6 +175,13 @@ public final class CatalogCalls {
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }
+    }
+
+    /** The loss of the witnesses has usually stalled the statement's fragments and copies too, or the holder of its lock. */
+    private Duration limitByOutage(Duration timeout) {
+        long overlapNanos = Math.min(clock.getNanos() - statementStartNanos, metadata.getWitnessOutageNanos());
+        Duration remaining = STATEMENT_TIMEOUT.minusNanos(overlapNanos);
+        return findMinimum(timeout, remaining.compareTo(MIN_OUTAGE_TIMEOUT) < 0 ? MIN_OUTAGE_TIMEOUT : remaining);
     }
 
     private static Duration findMinimum(Duration first, Duration second) {

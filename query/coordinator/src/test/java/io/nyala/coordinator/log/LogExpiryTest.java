@@ -44,6 +44,7 @@ class LogExpiryTest {
                         commits.add(arguments[0]);
                         yield new CommitResult(9, false);
                     }
+                    case "getWitnessOutageNanos" -> 0L;
                     case "announceChanges" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });

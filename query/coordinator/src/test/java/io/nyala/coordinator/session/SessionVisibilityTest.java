@@ -336,6 +336,7 @@ class SessionVisibilityTest {
                     }
                     case "waitForOverdueCommits" -> CompletableFuture.completedFuture(overdueVersion);
                     case "beginWrite" -> 1L;
+                    case "getWitnessOutageNanos" -> 0L;
                     case "announceChanges", "abortWrite" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });

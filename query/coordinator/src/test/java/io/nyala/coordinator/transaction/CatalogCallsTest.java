@@ -18,11 +18,14 @@ import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CatalogCallsTest {
     private final List<Long> timeoutMillis = new ArrayList<>();
     private final CatalogCalls calls = new CatalogCalls(createSlowCatalog(), () -> true, () -> {}, this::getNanos);
     private long nowNanos;
+    private long outageNanos;
 
     @Test
     void callsOfOneStatementShareOneTimeoutWithTheFence() {
@@ -56,6 +59,21 @@ class CatalogCallsTest {
         assertThat(timeoutMillis).containsExactly(12_000L, 12_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 60, 12000", "7, 60, 6500", "3600, 4, 9500", "14, 14, 1000"})
+    void timeThatOverlapsAnOutageOfTheWitnessesCounts(int statementSeconds, int outageSeconds, long expectedMillis) {
+        outageNanos = Duration.ofSeconds(outageSeconds).toNanos();
+        for (Runnable call :
+                List.<Runnable>of(calls::beginWrite, () -> calls.commitChanges(List.of(), List.of(), true))) {
+            calls.beginStatement();
+            nowNanos += Duration.ofSeconds(statementSeconds).toNanos();
+            calls.resetWait();
+            call.run();
+        }
+
+        assertThat(timeoutMillis).containsExactly(expectedMillis, expectedMillis);
+    }
+
     @Test
     void retryWaitsLessThanTheFirstAttempt() {
         LongSupplier opener = calls.createWriteOpener(() -> false);
@@ -71,9 +89,11 @@ class CatalogCallsTest {
         MetadataService catalog = (MetadataService) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {MetadataService.class},
-                (_, method, arguments) -> method.getName().equals("beginWrite")
-                        ? openedWriteId.get()
-                        : abortedWriteId.complete(arguments[0]));
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "beginWrite" -> openedWriteId.get();
+                    case "getWitnessOutageNanos" -> 0L;
+                    default -> abortedWriteId.complete(arguments[0]);
+                });
         NyalaException cancellation = new NyalaException(SqlState.QUERY_CANCELED, "canceled");
         CatalogCalls cancelledCalls = new CatalogCalls(
                 catalog,
@@ -109,6 +129,9 @@ class CatalogCallsTest {
     private MetadataService createSlowCatalog() {
         return (MetadataService) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {MetadataService.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("getWitnessOutageNanos")) {
+                        return outageNanos;
+                    }
                     timeoutMillis.add(((Duration) arguments[arguments.length - 1]).toMillis());
                     nowNanos += Duration.ofSeconds(5).toNanos();
                     return switch (method.getName()) {

@@ -78,6 +78,26 @@ class CommitOutcomeSimulationTest {
         }
     }
 
+    @Test
+    void workerLearnsTheAgeOfAnOutageOfTheWitnesses() {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
+            List<String> names = List.of("worker-1", "worker-2");
+            MetadataService service = run.cluster.getService("worker-0");
+            run.pauseNodes(names.subList(0, 1));
+            run.simulator.runFor(Duration.ofSeconds(5));
+            assertThat(service.getWitnessOutageNanos()).isZero();
+
+            run.pauseNodes(names.subList(1, 2));
+            run.simulator.runFor(Duration.ofSeconds(4));
+            assertThat(Duration.ofNanos(service.getWitnessOutageNanos()))
+                    .isBetween(Duration.ofMillis(3500), Duration.ofMillis(5500));
+
+            run.resumeNodes(names);
+            run.simulator.runFor(Duration.ofSeconds(2));
+            assertThat(service.getWitnessOutageNanos()).isZero();
+        });
+    }
+
     /** On a slow machine, the replicas start seconds before one serves. */
     @Test
     void writeAfterALongOutageWaitsOnlyWhileReplicasReturn() {
