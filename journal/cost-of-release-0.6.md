@@ -11,7 +11,14 @@ Three runs of each commit alternated, after one of each that loaded the data. Al
 | p50 of ten `ALTER` statements, ms | 56, 46, 43 | **159, 106, 144** |
 | Processor time of the machine, s | 509, 486, 493 | 530, 491, 491 |
 
-Queries and loads are within the range of the earlier commit. An `ALTER` takes about three times as long. The cause was not profiled; we suspect the write barrier, which since commit-700 waits for the
-open commits of other sessions, here the loads.
+Queries and loads are within the range of the earlier commit. An `ALTER` takes about three times as long. We first suspected the write barrier. The cause is the probe of the client: a rename or drop of a column
+conflicts with the loads since the client was last known to be connected, and that probe [read all sockets of the machine](bugs/commit-1020-probe-reads-all-sockets.md).
+
+| Median of 8 statements, 1.2 s apart, beside five inserts a second, ms | `41c27de6` | `7389761f` | With `sock_diag` |
+|---|--:|--:|--:|
+| `ADD COLUMN`, which conflicts with no load | 92 | 104 | 130 |
+| `DROP COLUMN` | 81 | 360 | 136 |
+
+These are single runs on four cores at a load average of 85, so only the 360 stands out of the noise. The refused first copy and its probe remain. The freight mix was not repeated.
 
 The mix uses no rollup, policy or external table, so it does not show the costs in those bugs' files.

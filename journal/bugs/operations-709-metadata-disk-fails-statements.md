@@ -6,10 +6,13 @@
 
 **Cause.** The fence reported only the nodes whose answers it lacked. A blob is read from its mapped file by whichever thread needs it, and the copy from another node is made afterwards.
 
-**Fix.** The fence's error names the blocked disk.
+**Fix.** The fence's error names the blocked disk. `MetadataRepairWait` repeats the planning of a statement, and the execution of a query, every 200 ms until the copy has arrived.
+Both steps were already safe to repeat. Waiting inside the read would block event loops, and the thread that applies that copy.
 
-**What is left.** The XX001. Waiting for the copy inside the read would block event loops, and the thread that applies that copy. Repeating the statement needs a rule for statements that have consumed input or had effects; that was not attempted.
+With only the planning repeated, 3 of 8 queries right after a corruption still failed. With both, none of 10 did.
 
-**Test.** `MetadataDiskTest`. Its case of a corrupt file is expected to fail.
+**What is left.** Writes read metadata in further steps, up to their commit, and still fail with XX001. Repeating those needs a rule for statements that have consumed input or had effects.
 
-**Cost.** None.
+**Test.** `MetadataDiskTest`. Its query failed before the fix. Its write is expected to fail.
+
+**Cost.** If no node can supply the content, the error comes after 8 s.

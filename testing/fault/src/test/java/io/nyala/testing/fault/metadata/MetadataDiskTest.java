@@ -66,17 +66,28 @@ class MetadataDiskTest {
         }
     }
 
+    @Test
+    void queryWaitsForTheCopyOfACorruptFile() throws Exception {
+        assertSuccessAfterCorruption("TABLE trips");
+    }
+
     /** Background work may meet the corruption first. */
     @Test
-    @KnownBug(id = "operations-709", failure = "the first query after the corruption", isIntermittent = true)
-    void queryWaitsForTheCopyOfACorruptFile() throws Exception {
+    @KnownBug(id = "operations-709", failure = "the first statement after the corruption", isIntermittent = true)
+    void writeWaitsForTheCopyOfACorruptFile() throws Exception {
+        assertSuccessAfterCorruption("INSERT INTO trips VALUES (4)");
+    }
+
+    private static void assertSuccessAfterCorruption(String sql) throws Exception {
         // A new worker's first copy of the metadata goes into packs.
         cluster.addWorkers(1);
-        try (Connection session = cluster.openConnection(3)) {
+        String workerName = cluster.getWorkerNames().getLast();
+        try (Connection session =
+                cluster.openConnection(cluster.getWorkerNames().size() - 1)) {
             session.setNetworkTimeout(Runnable::run, (int) Await.DEFAULT_TIMEOUT.toMillis());
             LocalCluster.executeSql(session, "SELECT 1");
             try (DirectoryStream<Path> packs = Files.newDirectoryStream(
-                    cluster.getDataDirectory("worker-4").resolve("metadata"), "pack-*")) {
+                    cluster.getDataDirectory(workerName).resolve("metadata"), "pack-*")) {
                 for (Path pack : packs) {
                     Files.write(pack, new byte[(int) Files.size(pack)], StandardOpenOption.WRITE);
                 }
@@ -85,7 +96,7 @@ class MetadataDiskTest {
             Process collection = new ProcessBuilder(
                             Path.of(System.getProperty("java.home"), "bin", "jcmd")
                                     .toString(),
-                            Long.toString(cluster.findProcess("worker-4")
+                            Long.toString(cluster.findProcess(workerName)
                                     .orElseThrow()
                                     .pid()),
                             "GC.run")
@@ -93,9 +104,9 @@ class MetadataDiskTest {
                     .start();
             assertThat(collection.waitFor()).isZero();
 
-            Throwable error = catchThrowable(() -> LocalCluster.executeSql(session, "TABLE trips"));
-            assertThat(session.isClosed()).as("whether the query has hung").isFalse();
-            assertThat(error).as("the first query after the corruption").isNull();
+            Throwable error = catchThrowable(() -> LocalCluster.executeSql(session, sql));
+            assertThat(session.isClosed()).as("whether the statement has hung").isFalse();
+            assertThat(error).as("the first statement after the corruption").isNull();
         }
     }
 }
