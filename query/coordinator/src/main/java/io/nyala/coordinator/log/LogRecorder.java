@@ -63,11 +63,15 @@ public final class LogRecorder {
         return spool.getLastStoredSequence();
     }
 
+    boolean hasUnreadableSegment() {
+        return spool.hasUnreadableSegment();
+    }
+
     boolean isHalfFull() {
         return queuedBytes.get() > HeapBudget.SYSTEM_LOG.getLimitBytes() / 2;
     }
 
-    /** @param writesAll whether to write the records that are not final too */
+    /** @param writesAll whether to write the records that are not final too, and to try every unreadable segment */
     synchronized void writeSegments(long minSequence, boolean writesAll) throws IOException {
         List<ByteString> records = new ArrayList<>();
         long byteCount = 0;
@@ -93,7 +97,7 @@ public final class LogRecorder {
                     lostCount);
         }
         spool.writeSegments();
-        spool.recoverSegments(minSequence);
+        spool.recoverSegments(minSequence, writesAll);
     }
 
     LogRecords readSegments(LogRequest request) {

@@ -107,9 +107,17 @@ final class LogSpool {
         }
     }
 
-    /** Gives each segment that was set aside, and is readable again, a new sequence of at least minSequence. */
-    synchronized void recoverSegments(long minSequence) throws IOException {
-        if (unreadablePaths.isEmpty() || System.nanoTime() - nextRecoveryNanos < 0) {
+    synchronized boolean hasUnreadableSegment() {
+        return !unreadablePaths.isEmpty();
+    }
+
+    /**
+     * Gives each segment that was set aside, and is readable again, a new sequence of at least minSequence.
+     *
+     * @param ignoresInterval whether to try even within RECOVERY_INTERVAL_NANOS of the last call
+     */
+    synchronized void recoverSegments(long minSequence, boolean ignoresInterval) throws IOException {
+        if (unreadablePaths.isEmpty() || (!ignoresInterval && System.nanoTime() - nextRecoveryNanos < 0)) {
             return;
         }
         nextRecoveryNanos = System.nanoTime() + RECOVERY_INTERVAL_NANOS;

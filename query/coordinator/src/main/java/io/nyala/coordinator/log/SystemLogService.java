@@ -126,7 +126,7 @@ public final class SystemLogService implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         for (SystemLog log : logs) {
             LogRecorder recorder = recordersByName.get(log.name());
-            if (recorder != null && !handOverSegments(recorder, deadlineNanos)) {
+            if (recorder != null && (!handOverSegments(recorder, deadlineNanos) || recorder.hasUnreadableSegment())) {
                 LOG.atLevel(isRemoved() ? Level.WARN : Level.INFO)
                         .log("This worker's latest records of system.{} are only on its disk", log.name());
             }

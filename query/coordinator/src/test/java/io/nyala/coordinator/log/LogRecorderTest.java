@@ -64,7 +64,14 @@ class LogRecorderTest {
                 .setAfterSequence(2)
                 .build();
         assertThat(restartAndRead(directory, nextRequest)).isEmpty();
+        LogRecorder stoppingRecorder = new LogRecorder(SystemLog.AUDIT_LOG, directory);
+        stoppingRecorder.writeSegments(3, false);
+        assertThat(stoppingRecorder.hasUnreadableSegment()).isTrue();
         Files.move(savedPath, directory.resolve("1.unreadable"), StandardCopyOption.REPLACE_EXISTING);
+        stoppingRecorder.writeSegments(3, true);
+        assertThat(stoppingRecorder.hasUnreadableSegment()).isFalse();
+        assertThat(stoppingRecorder.readSegments(nextRequest).getRecordsList())
+                .containsExactly(firstRecord.toByteString());
         assertThat(restartAndRead(directory, nextRequest)).containsExactly(firstRecord.toByteString());
         assertThat(directory.resolve("1.unreadable")).doesNotExist();
     }
