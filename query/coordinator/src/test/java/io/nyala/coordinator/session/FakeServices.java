@@ -7,6 +7,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.admission.WorkerMemory;
 import io.nyala.runtime.history.QueryHistory;
+import io.nyala.storage.FileStore;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public final class FakeServices {
         return new SessionServices(
                 metadata,
                 membership,
-                null,
+                createFake(FileStore.class, InvocationHandler::invokeDefault),
                 null,
                 null,
                 null,
