@@ -47,10 +47,7 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
             if (changes.isEmpty()) {
                 return snapshot.findRole(userName).orElseThrow();
             }
-            changes.values()
-                    .forEach(record -> record.setUserName(userName)
-                            .setClientAddress(clientHost)
-                            .addObjectNames(userName));
+            changes.values().forEach(record -> record.setUserName(userName).setClientAddress(clientHost));
             List<Change> request = new ArrayList<>(listGuards(snapshot, changes.keySet()));
             request.addAll(changes.keySet());
             auditLog.createChange(snapshot, List.copyOf(changes.values()), metadata::allocateObjectId)
@@ -104,7 +101,8 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
         if (!user.canLogin() || !ExternalIdentity.readFrom(user).isExternalUser()) {
             throw new NyalaException(SqlState.INVALID_PASSWORD, "role \"" + userName + "\" is not permitted to log in");
         } else if (snapshot.findRole(user.id()).isEmpty()) {
-            changes.put(new Change.CreateRole(user), createRecord("CREATE ROLE", "CREATE USER " + quotedName));
+            changes.put(
+                    new Change.CreateRole(user), createRecord("CREATE ROLE", "CREATE USER " + quotedName, userName));
         }
         try {
             ExternalIdentity.checkNoMembers(user, snapshot.getRoles());
@@ -117,8 +115,16 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
                 changes.put(
                         new Change.SetMembership(group.id(), user.id(), isMember),
                         isMember
-                                ? createRecord("GRANT ROLE", "GRANT " + groupName + " TO " + quotedName)
-                                : createRecord("REVOKE ROLE", "REVOKE " + groupName + " FROM " + quotedName));
+                                ? createRecord(
+                                        "GRANT ROLE",
+                                        "GRANT " + groupName + " TO " + quotedName,
+                                        userName,
+                                        group.name())
+                                : createRecord(
+                                        "REVOKE ROLE",
+                                        "REVOKE " + groupName + " FROM " + quotedName,
+                                        userName,
+                                        group.name()));
                 Role newGroup = RoleAttributes.readFrom(group)
                         .withAdministrator(user.id(), false)
                         .applyTo(group);
@@ -126,7 +132,10 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
                     changes.put(
                             new Change.AlterRole(newGroup, group),
                             createRecord(
-                                    "REVOKE ROLE", "REVOKE ADMIN OPTION FOR " + groupName + " FROM " + quotedName));
+                                    "REVOKE ROLE",
+                                    "REVOKE ADMIN OPTION FOR " + groupName + " FROM " + quotedName,
+                                    userName,
+                                    group.name()));
                 }
             }
         });
@@ -149,7 +158,10 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
                 .applyTo(new Role(metadata.allocateObjectId(), userName, false, true, null, List.of()));
     }
 
-    private static AuditRecord.Builder createRecord(String commandName, String text) {
-        return AuditRecord.newBuilder().setDetail(commandName + " at login").setText(text);
+    private static AuditRecord.Builder createRecord(String commandName, String text, String... roleNames) {
+        return AuditRecord.newBuilder()
+                .setDetail(commandName + " at login")
+                .setText(text)
+                .addAllObjectNames(List.of(roleNames));
     }
 }

@@ -98,6 +98,13 @@ class RowPolicyTest extends ClientTestBase {
         execute("INSERT INTO codes VALUES ('2')");
         assertFails(reader, "SELECT id FROM coded WHERE tenant = 1", "21000");
         assertFails(reader, "SELECT id FROM coded WHERE tenant = 99", "21000");
+
+        execute(
+                "GRANT SELECT ON codes TO PUBLIC",
+                "ALTER POLICY even ON t USING (code = (SELECT allowed FROM codes))",
+                "ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+        assertFails(reader, "SELECT id FROM t WHERE id = 5", "21000");
+        assertFails(reader, "SELECT id FROM t WHERE id = 99", "21000");
     }
 
     /** Only a hidden row has a weight of 7000. */

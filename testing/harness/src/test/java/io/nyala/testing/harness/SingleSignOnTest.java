@@ -125,13 +125,15 @@ class SingleSignOnTest {
                     .containsExactly(List.of("f", "t"));
             assertThatThrownBy(() -> executeSql(kim, "GRANT analysts TO kim")).hasMessageContaining("ADMIN option");
         }
-        assertThat(cluster.executeSql(
-                        0, "SELECT text FROM system.audit_log WHERE user_name = 'kim' AND detail ~ 'at login'"))
+        assertThat(
+                        cluster.executeSql(
+                                0,
+                                "SELECT text, object_names FROM system.audit_log WHERE user_name = 'kim' AND detail ~ 'at login'"))
                 .containsExactlyInAnyOrder(
-                        List.of("CREATE USER kim"),
-                        List.of("GRANT analysts TO kim"),
-                        List.of("REVOKE analysts FROM kim"),
-                        List.of("REVOKE ADMIN OPTION FOR analysts FROM kim"));
+                        List.of("CREATE USER kim", "{kim}"),
+                        List.of("GRANT analysts TO kim", "{kim,analysts}"),
+                        List.of("REVOKE analysts FROM kim", "{kim,analysts}"),
+                        List.of("REVOKE ADMIN OPTION FOR analysts FROM kim", "{kim,analysts}"));
     }
 
     @Test
