@@ -16,4 +16,4 @@ Such a client must acknowledge a probe, and five more must cause no reset.
 
 **Tests.** `SessionVisibilityTest.delayedRequestOfAClosedClientIsNotCommitted` fails without the call. `PendingCloseTest` covers the new method. Both variants of the tester's script pass.
 
-**Cost.** Such a commit waits up to 1 ms for further input. A client that has closed only its output waits 0.5 s. One that closes without reading its result loses a commit that starts after those times.
+**Cost.** Such a commit waits up to 1 ms for further input. A client that has closed only its output waits 0.5 s [once](commit-1240-terminate-delays-each-commit.md). One that closes without reading its result loses a commit that starts after those times.

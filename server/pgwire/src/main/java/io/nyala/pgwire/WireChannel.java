@@ -33,6 +33,9 @@ final class WireChannel implements ClientChannel {
     private long verifiedNanos = System.nanoTime();
     private volatile long lastProbeStartNanos = Long.MIN_VALUE;
 
+    /** Whether the client has passed verifyPendingClose, and so has closed only its output. */
+    private volatile boolean readsAfterClose;
+
     WireChannel(
             int processId,
             MessageReceiver receiver,
@@ -99,10 +102,12 @@ final class WireChannel implements ClientChannel {
 
     @Override
     public void verifyPendingClose() {
-        if (mayHaveDisconnected()
+        if (!readsAfterClose
+                && mayHaveDisconnected()
                 && (receiver.hasReceivedTerminate() || !receiver.readSendQueue().isEstablished())) {
             awaitAcknowledgement(() -> false);
             probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+            readsAfterClose = true;
         }
     }
 

@@ -62,13 +62,21 @@ class PendingCloseTest {
     }
 
     @Test
-    void clientThatHasClosedOnlyItsOutputIsProbedAndAccepted() throws IOException {
+    void clientThatHasClosedOnlyItsOutputIsProbedOnceAndAccepted() throws IOException {
         client.shutdownOutput();
         waitUntilFinArrives();
 
         channel.verifyPendingClose();
 
-        assertThat(client.getInputStream().available()).isPositive();
+        int probeBytes = client.getInputStream().available();
+        assertThat(probeBytes).isPositive();
+
+        channel.verifyPendingClose();
+
+        server.shutdownOutput();
+        assertThat(client.getInputStream().readAllBytes().length)
+                .as("the bytes of all probes")
+                .isLessThan(probeBytes * 3 / 2);
     }
 
     private void waitUntilFinArrives() {

@@ -1,0 +1,13 @@
+# The schedule of `bin/test`
+
+**Problem.** CI took 47 minutes on 7389761f, and four tests failed. Maven starts a module after its dependencies have been tested, so the machine was half idle for 17 minutes of unit tests. Five modules of cluster tests then ran at once, among them the fault tests with their deadlines of 15 s.
+
+| Change | Measured |
+|---|---|
+| Compile and lint first. Then one Maven runs the fault tests, while another runs all others | The fault tests mostly end before the other clusters start |
+| The tests' nodes run the shipped jars, JVM options and AOT cache | A cluster of five nodes and two statements took 12 instead of 23 processor seconds, in one run each |
+| `bin/test` ends with the first lines of each failure, and a failed test keeps its nodes' logs | Three of the four failures had left no message |
+
+Three schedules side by side, with the other clusters as the third, would be shorter, but would restore the load under which the deadlines failed. That was not tried.
+
+The failures were [commit-1020](bugs/commit-1020-probe-reads-all-sockets.md), [catalog-1021](bugs/catalog-1021-write-fails-while-catalog-starts.md) and [runtime-1000](bugs/runtime-1000-slow-tests-time-out.md).
