@@ -25,7 +25,10 @@ A query that then gets no permit restarts by the existing ordered protocol, so n
 
 Other work loaded the machine, more so in the later runs.
 
-**Cost.** Short queries of over 256 KiB restart and wait for permits in a smaller burst than before. Queries with `max_query_attempts = 1` cannot restart, and are still bounded only per coordinator.
+The five scripts of runtime-706 to 710 then passed once each with heaps of 2 GB and 990 sessions, that of runtime-706 on 100,000 partitions (990 right answers in 586 s, on four shared cores). No worker exited or logged a full heap.
+
+**Cost.** 300 exports of 4 MB on three workers with 1 GB took 20.9 and 20.3 s, against 20.2 and 19.5 s before. The freight baseline was not repeated.
+Short queries of over 256 KiB restart and wait for permits in a smaller burst than before, which caused [runtime-1241](runtime-1241-short-queries-waited-for-long-ones.md). Queries with `max_query_attempts = 1` cannot restart, and are still bounded only per coordinator.
 
 **Test.** `SessionHeapTest.shortQueriesThatHoldLargePagesWaitForPermits` and `ExecutionEngineTest.batchesOfWaitingQueriesCountTowardGrowth` both failed with the counting turned off. `MemoryPoolTest` covers queries with permits.
 They replace the burst on nine workers of `KnownOverloadBugsTest`, which failed only intermittently, and passed in its one run with the fix. No test covers the size of the permits or of the windows.

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,13 +54,18 @@ final class PermitQueue {
         final Share share;
         final long byteCount;
         final long stateBytes;
+
+        /** Whether the query was estimated as short, and has grown. */
+        final boolean isShort;
+
         final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         int holderCount;
 
         /** When the query's fragments started on this worker. */
         OptionalLong startNanos = OptionalLong.empty();
 
-        Permit(Share share, long byteCount, long stateBytes) {
+        Permit(Share share, long byteCount, long stateBytes, boolean isShort) {
+            this.isShort = isShort;
             this.share = share;
             this.byteCount = byteCount;
             this.stateBytes = stateBytes;
@@ -168,51 +174,77 @@ final class PermitQueue {
         Permit permit = new Permit(
                 new Share(GroupRequests.getOwner(resources), resources.getSizeClass()),
                 byteCount,
-                Math.min(stateBytes, byteCount));
+                Math.min(stateBytes, byteCount),
+                resources.getAdmission() == Admission.NONE || resources.getIsUnderestimated());
         permitsById.put(resources.getPermitId(), permit);
         waiters.add(permit);
         return permit;
     }
 
-    /** No waiter overtakes the one that is next, so small permits cannot starve a large one of the same share. */
     @GuardedBy("this")
     private void grantWaiters(List<Permit> granted) {
-        for (Permit next = findNextWaiter(); next != null; next = findNextWaiter()) {
-            long limitBytes = capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR;
-            boolean isGrantable = usagesByShare.containsKey(next.share)
-                    ? grantedBytes + next.byteCount <= limitBytes
-                    : grantedBytes + next.byteCount <= capacityBytes
-                            || estimateUsedBytes() + next.byteCount <= limitBytes;
-            if (!isGrantable) {
-                return;
-            }
+        for (Permit next = findGrantableWaiter(); next != null; next = findGrantableWaiter()) {
             grantPermit(next, granted);
         }
     }
 
     /**
-     * Like grantedBytes, but long queries count with their measured memory. Permits are never taken back, so estimates
-     * alone would keep a share without a permit waiting beside unused memory.
+     * No waiter overtakes the one that is next, so small permits cannot starve a large one. The exception is a short query,
+     * while the next one has to wait for long queries anyway.
      */
     @GuardedBy("this")
-    private long estimateUsedBytes() {
-        long byteCount = measuredBytes.getAsLong();
-        long nowNanos = clock.getNanos();
-        for (Permit permit : permitsById.values()) {
-            boolean isMeasured = permit.byteCount < capacityBytes
-                    && nowNanos - permit.startNanos.orElse(nowNanos) >= MEASURED_AGE_NANOS;
-            if (!waiters.contains(permit)) {
-                byteCount += isMeasured ? bufferBytes / UNMEASURED_BUFFER_DIVISOR : permit.byteCount;
-            }
+    private @Nullable Permit findGrantableWaiter() {
+        Permit next = findNextWaiter(_ -> true);
+        if (next == null || isGrantable(next)) {
+            return next;
         }
-        return byteCount;
+        long longPermitBytes =
+                listLongPermits().stream().mapToLong(permit -> permit.byteCount).sum();
+        Permit shortWaiter = longPermitBytes + next.byteCount > getLimitBytes(next)
+                ? findNextWaiter(permit -> permit.isShort)
+                : null;
+        return shortWaiter != null && isGrantable(shortWaiter) ? shortWaiter : null;
+    }
+
+    /**
+     * Permits are never taken back, so estimates alone would keep a query waiting beside unused memory. For a share's first
+     * permit, and for short queries until one of their share has run long, long queries count with their measured memory.
+     */
+    @GuardedBy("this")
+    private boolean isGrantable(Permit waiter) {
+        if (grantedBytes + waiter.byteCount <= getLimitBytes(waiter)) {
+            return true;
+        } else if (usagesByShare.containsKey(waiter.share) && !waiter.isShort) {
+            return false;
+        }
+        long usedBytes = grantedBytes + measuredBytes.getAsLong();
+        for (Permit permit : listLongPermits()) {
+            if (permit.share.equals(waiter.share) || permit.byteCount == capacityBytes) {
+                return false;
+            }
+            usedBytes -= permit.byteCount - bufferBytes / UNMEASURED_BUFFER_DIVISOR;
+        }
+        return usedBytes + waiter.byteCount <= capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR;
     }
 
     @GuardedBy("this")
-    private @Nullable Permit findNextWaiter() {
+    private long getLimitBytes(Permit waiter) {
+        return capacityBytes - (usagesByShare.containsKey(waiter.share) ? capacityBytes / MAX_PERMIT_DIVISOR : 0);
+    }
 
+    @GuardedBy("this")
+    private List<Permit> listLongPermits() {
+        long nowNanos = clock.getNanos();
+        return permitsById.values().stream()
+                .filter(permit -> nowNanos - permit.startNanos.orElse(nowNanos) >= MEASURED_AGE_NANOS)
+                .toList();
+    }
+
+    @GuardedBy("this")
+    private @Nullable Permit findNextWaiter(Predicate<Permit> condition) {
         Map<Share, Usage> usages = usagesByShare;
         return waiters.stream()
+                .filter(condition)
                 .filter(permit -> !isSaturated(usages.getOrDefault(permit.share, Usage.NONE)))
                 .min(Comparator.<Permit, ShareOwner>comparing(permit -> permit.share.owner(), permitCounts)
                         .thenComparingInt(permit ->

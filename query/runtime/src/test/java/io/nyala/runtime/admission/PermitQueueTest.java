@@ -122,6 +122,19 @@ class PermitQueueTest {
         assertThat(acquirePermit(2, 8, 0, Admission.RESERVED)).isNotDone();
     }
 
+    @Test
+    void shortQueriesOvertakeOnlyWhileTheNextWaiterNeedsTheEndOfLongOnes() {
+        IntStream.range(0, 12).forEach(index -> acquirePermit(1 + index % 2, 8, 0, Admission.RESERVED));
+        LongStream.range(0, 9).forEach(queue::recordStart);
+        passMeasuredAge();
+        IntStream.range(0, 20).forEach(_ -> acquirePermit(1, 0, 0, Admission.NONE));
+        assertThat(grants.subList(12, 32)).filteredOn(CompletableFuture::isDone).hasSize(6);
+
+        queue.releasePermit(0);
+        queue.releasePermit(12);
+        assertThat(grants.get(18)).isNotDone();
+    }
+
     private void passMeasuredAge() {
         nowNanos.addAndGet(PermitQueue.MEASURED_AGE_NANOS);
         queue.grantDuePermits();

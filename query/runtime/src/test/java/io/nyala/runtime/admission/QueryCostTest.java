@@ -57,6 +57,15 @@ class QueryCostTest {
     }
 
     @Test
+    void aShortQueryThatWaitedForTheMemoryOfItsPagesStaysOutOfTheLongLane() {
+        ResourceRequest request = new QueryCost(6000, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED, true);
+        assertThat(QueryCost.isBackground(request, 1)).isTrue();
+        assertThat(QueryCost.isBackground(
+                        request.toBuilder().setInFlightBytes(1 << 20).build(), 1))
+                .isFalse();
+    }
+
+    @Test
     void aWideScanNeedsPermitsOnlyWhereItsShareIsLarge() {
         ResourceRequest request = new QueryCost(5e8, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED, true);
 
