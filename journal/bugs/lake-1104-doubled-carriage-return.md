@@ -8,4 +8,4 @@
 
 **Fix.** `CsvChunks` replaces it by LF outside quotes, and does not cut a chunk within it.
 
-**Test.** `LoadInputTest.doubledCarriageReturnEndsOneLine`. A script showed the bug; the test was not run without the fix. `CsvChunksTest` now takes its reference for texts with that sequence from one whole chunk.
+**Test.** `LoadInputTest.doubledCarriageReturnEndsOneLine`. A script showed the bug; the test was not run without the fix. `CsvChunksTest` replaces that sequence in its reference text by a regular expression.

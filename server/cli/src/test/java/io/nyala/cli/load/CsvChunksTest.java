@@ -9,8 +9,8 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class CsvChunksTest {
@@ -27,12 +27,8 @@ class CsvChunksTest {
             String text = builder.toString();
             char delimiter = random.nextInt(4) == 0 ? '\t' : ',';
             List<String> expected = new ArrayList<>();
-            // Only CsvChunks reads CR CR LF as one line break.
-            CsvChunks.Chunk whole = text.contains("\r\r\n")
-                    ? Objects.requireNonNull(
-                            new CsvChunks(Reader.of(text), delimiter, '"', 1, text.length() + 1).readChunk())
-                    : new CsvChunks.Chunk(text, 1);
-            validCount += addRows(whole, delimiter, expected) ? 1 : 0;
+            validCount +=
+                    addRows(new CsvChunks.Chunk(shortenLineBreaks(text, delimiter), 1), delimiter, expected) ? 1 : 0;
 
             List<String> actual = new ArrayList<>();
             CsvChunks chunks = new CsvChunks(Reader.of(text), delimiter, '"', 1, 1 + random.nextInt(12));
@@ -45,6 +41,14 @@ class CsvChunksTest {
                     .isEqualTo(expected);
         }
         assertThat(validCount).isBetween(5000, 19_000);
+    }
+
+    /** The reference for CR CR LF: it is one line break, unless it is in a field that starts with a quote. */
+    private static String shortenLineBreaks(String text, char delimiter) {
+        String quotedField = "(?<![^%1$s\r\n])[ \t&&[^%1$s]]*\"(?:[^\"]|\"\")*+\"?".formatted(delimiter);
+        return Pattern.compile("(" + quotedField + ")|\r\r+\n")
+                .matcher(text)
+                .replaceAll(match -> match.group(1) == null ? "\n" : "$1");
     }
 
     /** Returns false after an error, whose message it adds too. */

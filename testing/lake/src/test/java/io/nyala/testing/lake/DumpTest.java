@@ -116,11 +116,13 @@ class DumpTest extends LakeTestBase {
                 "--schema=" + schemaName,
                 cluster.getSqlUrl(0));
         execute("DROP SCHEMA " + schemaName + " CASCADE");
-        // The second restore drops the objects of the first.
         runPsql(dump);
-        runPsql(quotedDump);
-        for (String query : queries) {
-            assertThat(queryRows(query)).as(query).isNotEmpty().isEqualTo(expectedRows.get(query));
+        // Each further restore drops the objects of the one before.
+        for (String script : List.of(dump, quotedDump)) {
+            runPsql(script);
+            for (String query : queries) {
+                assertThat(queryRows(query)).as(query).isNotEmpty().isEqualTo(expectedRows.get(query));
+            }
         }
         return dump;
     }
