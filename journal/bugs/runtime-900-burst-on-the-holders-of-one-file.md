@@ -31,4 +31,4 @@ The five scripts of runtime-706 to 710 then passed once each with heaps of 2 GB 
 Short queries of over 256 KiB restart and wait for permits in a smaller burst than before, which caused [runtime-1241](runtime-1241-short-queries-waited-for-long-ones.md). Queries with `max_query_attempts = 1` cannot restart, and are still bounded only per coordinator.
 
 **Test.** `SessionHeapTest.shortQueriesThatHoldLargePagesWaitForPermits` and `ExecutionEngineTest.batchesOfWaitingQueriesCountTowardGrowth` both failed with the counting turned off. `MemoryPoolTest` covers queries with permits.
-They replace the burst on nine workers of `KnownOverloadBugsTest`, which failed only intermittently, and passed in its one run with the fix. No test covers the size of the permits or of the windows.
+`HolderBurstTest` is the unchanged burst on nine workers, which failed in its one run before the fix, and passed in three of three with it. No test covers the size of the permits or of the windows.
