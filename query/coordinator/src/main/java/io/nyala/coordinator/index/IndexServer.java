@@ -188,7 +188,9 @@ public final class IndexServer {
                 .filter(key -> set == null || set.findEntry(key) == null)
                 .toList();
         missingKeys.forEach(key -> requestedLists.put(new ListKey(indexDigest, key), true));
+        // A build that waits for a blocked disk would keep the owner from asking another holder.
         return !missingKeys.isEmpty()
+                && !cluster.metadata().isStorageBlocked()
                 && Futures.awaitResult(current.passStarter
                         .get()
                         .copy()
