@@ -3,8 +3,8 @@ package io.nyala.storage.local;
 import io.nyala.common.FileTrees;
 import io.nyala.storage.disk.DiskCall;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A directory for the temporary files of queries. Their file calls must go through runCall. */
@@ -19,12 +19,9 @@ public record ScratchDirectory(Path path, @Nullable Disk disk) {
         return disk == null ? call.runCall() : disk.runCall(call);
     }
 
-    /** Never creates a missing storage directory, which would then count as a replaced disk. */
+    /** Never creates its parent. A missing storage directory or data directory would then count as a replaced disk. */
     void createDirectory() throws IOException {
-        if (disk == null) {
-            Files.createDirectories(path);
-        } else {
-            FileTrees.createDirectoriesBelow(disk.getPath(), path);
-        }
+        Path directory = path.toAbsolutePath();
+        FileTrees.createDirectoriesBelow(Objects.requireNonNullElse(directory.getParent(), directory), directory);
     }
 }

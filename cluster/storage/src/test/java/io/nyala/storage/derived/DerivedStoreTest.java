@@ -78,6 +78,9 @@ class DerivedStoreTest {
                     set.flushEntries();
                 })
                 .isInstanceOf(IOException.class);
+        ScratchDirectory spool = new ScratchDirectory(firstPath.resolve("spool"));
+        assertThatThrownBy(() -> UnlinkedFiles.createFile(spool, ".spool", Files::newInputStream, () -> {}))
+                .isInstanceOf(IOException.class);
         assertThat(firstPath).doesNotExist();
         assertThat(secondPath).doesNotExist();
     }
