@@ -111,7 +111,7 @@ class BlockedStorageTest {
     /** The stop writes the record of the login to the disk. */
     private static void checkBlockedWorkerExitsAfterSigterm(LocalCluster nodes) throws Exception {
         Files.createFile(nodes.getDataDirectory("worker-1").resolve("system-logs/block-writes"));
-        catchThrowable(() -> nodes.openConnection(0).close());
+        var _ = catchThrowable(() -> nodes.openConnection(0).close());
         nodes.findProcess("worker-1").orElseThrow().destroy();
         waitUntil(
                 "the blocked worker exits", () -> nodes.findProcess("worker-1").isEmpty());
