@@ -6,6 +6,6 @@
 
 **Cause.** Unknown. [runtime-706](runtime-706-uncharged-file-lists.md) and [runtime-711](runtime-711-full-heap.md) would explain machines that stayed down under a greedy role, but no log of them exists.
 
-**Attempts.** None. No fleet was available, and many local nodes were not tried on the four shared cores.
+**Attempts.** No fleet was available. One local run on four cores started 40 workers at once, ran 20 concurrent `CREATE TABLE AS` statements and their counts, and stopped. Nothing failed. It had no imports and no greedy role.
 
 **Test.** None shows it.
