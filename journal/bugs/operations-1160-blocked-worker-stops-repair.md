@@ -10,4 +10,4 @@
 
 **Test.** `BlockedStorageTest.otherWorkersTakeTheBackgroundWorkOfOneWhoseMetadataIsBlocked` failed before the fix. `compactionReleasesItsLocks` checks the count of live replicas; that step has not run without the fix.
 
-**Cost.** A block that outlasts `repair-delay` moves the worker's replicas away. A repair leader that is cut off from only the catalog probably still stalls its sets. Reporting that too would mark all workers during an outage of the catalog, and start needless moves at its end.
+**Cost.** A block that outlasts `repair-delay` moves the worker's replicas away. See operations-1202 for a worker that is cut off from only the catalog.

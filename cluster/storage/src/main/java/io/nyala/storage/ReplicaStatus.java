@@ -21,8 +21,8 @@ public interface ReplicaStatus {
     }
 
     /**
-     * Returns the view from which the owners of background work are chosen. Workers whose disks have failed or are blocked are dead
-     * in it, unless no other is available. Does not block.
+     * Returns the view from which the owners of background work are chosen. Workers whose disks have failed or are blocked, or that
+     * are cut off from the catalog, are dead in it, unless no other is available. Does not block.
      */
     default MembershipView getMaintenanceView(MembershipView view) {
         return view;

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which replica sets need other members. It does no I/O, and its caller supplies the time. */
@@ -36,10 +37,16 @@ final class RepairPlanner {
     private @Nullable MetadataSnapshot searchedSnapshot;
     private Set<String> failedDiskNames = Set.of();
     private List<ReplicaSet> localSets = List.of();
+    private Predicate<String> isCutOff = _ -> false;
 
     RepairPlanner(String localName, Duration repairDelay) {
         this.localName = localName;
         absences = new AbsenceTracker(repairDelay);
+    }
+
+    /** @param cutOffTest whether a worker cannot commit. Such a member leads a set only if no other one can */
+    void setCutOffTest(Predicate<String> cutOffTest) {
+        isCutOff = cutOffTest;
     }
 
     /** @param workerNames the workers that run and supply files, although the view for repair marks them dead */
@@ -227,7 +234,7 @@ final class RepairPlanner {
         }
         return set.workerNames().stream()
                 .filter(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
-                .findFirst()
+                .reduce((first, next) -> isCutOff.test(first) && !isCutOff.test(next) ? next : first)
                 .equals(Optional.of(localName));
     }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -79,9 +80,11 @@ public final class ReplicaReconciler {
             ClusterServices services,
             ReplicaCopier copier,
             Supplier<MembershipView> repairView,
+            Predicate<String> isCutOff,
             Duration repairDelay,
             MonotonicClock clock) {
         RepairPlanner planner = new RepairPlanner(services.getLocalName(), repairDelay);
+        planner.setCutOffTest(isCutOff);
         BalancePlanner balancer =
                 new BalancePlanner(services.getLocalName(), services.fileIndex(), repairDelay, clock.getNanos());
         return new ReplicaReconciler(

@@ -50,6 +50,8 @@ public final class Maintenance {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     /** With the 5 s of MetadataService.isStorageBlocked, the 30 s after which any disk counts as blocked. */
     private static final int MIN_BLOCKED_POLL_COUNT = 25;
+    /** Outlasts an election of the catalog. */
+    private static final int MIN_CUT_OFF_POLL_COUNT = 10;
 
     private static final Duration MAX_RETENTION_INTERVAL = Duration.ofMinutes(5);
 
@@ -101,7 +103,12 @@ public final class Maintenance {
         auditor = new ReplicaAuditor(services, replicas, suspects);
         scrubber = new ReplicaScrubber(config, services, replicas, suspects, Clock.systemUTC());
         reconciler = ReplicaReconciler.forCommittedFiles(
-                services, copier, reports::getRepairView, config.repairDelay(), MonotonicClock.SYSTEM);
+                services,
+                copier,
+                reports::getRepairView,
+                reports::isCutOff,
+                config.repairDelay(),
+                MonotonicClock.SYSTEM);
 
         deleter = new FileDeleter(services, replicas, copier, pins, executor, MonotonicClock.SYSTEM);
     }
@@ -145,6 +152,13 @@ public final class Maintenance {
             boolean isBlocked = services.metadata().isStorageBlocked();
             reports.setMetadataBlocked(
                     blockedPollCount.updateAndGet(count -> isBlocked ? count + 1 : 0) >= MIN_BLOCKED_POLL_COUNT);
+        });
+        AtomicLong cutOffPollCount = new AtomicLong();
+        startPolling("report of the link to the catalog", () -> {
+            boolean isReachable = services.metadata().isCatalogReachable();
+            reports.setCutOff(
+                    services.getLocalName(),
+                    cutOffPollCount.updateAndGet(count -> isReachable ? 0 : count + 1) >= MIN_CUT_OFF_POLL_COUNT);
         });
         AtomicLong diskChangeCount = new AtomicLong(disks.getChangeCount());
         startPolling("reclamation after a change of the disks", () -> {

@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,9 @@ public final class ReplicaReports {
 
     /** The workers whose last report named a failed disk, so that repair need not examine all workers each second. */
     private final Set<String> failedDiskNames = ConcurrentHashMap.newKeySet();
+
+    /** The workers, this one included, that have reported themselves cut off from the catalog. */
+    private final Set<String> cutOffNames = ConcurrentHashMap.newKeySet();
 
     /** Whether a subscription may have ended without a change of the membership view. */
     private final AtomicBoolean needsSubscriptions = new AtomicBoolean(true);
@@ -138,10 +143,28 @@ public final class ReplicaReports {
         isMetadataBlocked = isBlocked;
     }
 
+    /** Others then do the background work of workerName. It keeps its replicas, since the catalog itself may be down. */
+    public void setCutOff(String workerName, boolean isCutOff) {
+        if (isCutOff) {
+            cutOffNames.add(workerName);
+        } else {
+            cutOffNames.remove(workerName);
+        }
+    }
+
+    public boolean isCutOff(String workerName) {
+        return cutOffNames.contains(workerName);
+    }
+
     /** As ReplicaStatus.getMaintenanceView. */
     public MembershipView getMaintenanceView(MembershipView view) {
         MembershipView repairView = markFailedWorkers(view);
-        return repairView.getAvailableWorkers().isEmpty() ? view : repairView;
+        MembershipView connectedView =
+                cutOffNames.isEmpty() ? repairView : markWorkersDead(repairView, worker -> isCutOff(worker.name()));
+        return Stream.of(connectedView, repairView)
+                .filter(candidate -> !candidate.getAvailableWorkers().isEmpty())
+                .findFirst()
+                .orElse(view);
     }
 
     /** Returns the membership view for repair, in which a worker with a failed or blocked disk is dead. */
@@ -152,9 +175,13 @@ public final class ReplicaReports {
     private MembershipView markFailedWorkers(MembershipView view) {
         return !hasFailedDisk && !isMetadataBlocked && failedDiskNames.isEmpty()
                 ? view
-                : new MembershipView(view.getWorkers().stream()
-                        .map(worker -> hasFailedDisk(worker) ? markDead(worker) : worker)
-                        .toList());
+                : markWorkersDead(view, this::hasFailedDisk);
+    }
+
+    private static MembershipView markWorkersDead(MembershipView view, Predicate<WorkerInfo> isDead) {
+        return new MembershipView(view.getWorkers().stream()
+                .map(worker -> isDead.test(worker) ? markDead(worker) : worker)
+                .toList());
     }
 
     private boolean hasFailedDisk(WorkerInfo worker) {
@@ -257,6 +284,7 @@ public final class ReplicaReports {
         } else {
             failedDiskNames.remove(message.getSender().name());
         }
+        setCutOff(message.getSender().name(), report.getIsCutOff());
         subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
                 (_, existing) ->
@@ -267,6 +295,7 @@ public final class ReplicaReports {
         services.transport().getControlLoop().checkInLoop();
         publisher.publishChanges(ReplicaReport.newBuilder()
                 .setHasFailedDisk(hasFailedDisk || isMetadataBlocked)
+                .setIsCutOff(isCutOff(services.getLocalName()))
                 .setDiskChangeCount(diskChangeCount)
                 .setIsComplete(isDiskChecked && !hasFailedDisk)
                 .build());

@@ -41,6 +41,7 @@ class RepairPlannerTest {
     private static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
 
     private MetadataSnapshot snapshot = Snapshots.createEmpty();
+    private Set<String> cutOffNames = Set.of();
 
     @Test
     void filesSpreadEvenlyOverFewSetsOfThreeRacks() {
@@ -80,6 +81,26 @@ class RepairPlannerTest {
             assertThat(move.getAddedNames()).hasSize(1);
             assertThreeRacks(view, move.workerNames());
         });
+    }
+
+    @Test
+    void workerThatIsCutOffFromTheCatalogLeadsOnlyIfAllMembersAre() {
+        placeFiles(createView(4), 20);
+        MembershipView view = createView(4, 3);
+        List<Move> expectedMoves = planAllRepairs(view, DELAY);
+        RepairPlanner planner = new RepairPlanner("w0", DELAY);
+        planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), 0);
+        assertThat(planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), DELAY.toNanos()))
+                .isNotEmpty();
+
+        cutOffNames = Set.of("w0");
+        planner.setCutOffTest(cutOffNames::contains);
+        assertThat(planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), DELAY.toNanos()))
+                .isEmpty();
+        assertThat(planAllRepairs(view, DELAY)).containsExactlyInAnyOrderElementsOf(expectedMoves);
+
+        cutOffNames = Set.of("w0", "w1", "w2");
+        assertThat(planAllRepairs(view, DELAY)).containsExactlyElementsOf(expectedMoves);
     }
 
     @Test
@@ -239,6 +260,7 @@ class RepairPlannerTest {
         List<Move> moves = new ArrayList<>();
         for (WorkerInfo worker : view.getAvailableWorkers()) {
             RepairPlanner planner = new RepairPlanner(worker.name(), DELAY);
+            planner.setCutOffTest(cutOffNames::contains);
             planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), 0);
             moves.addAll(planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), elapsed.toNanos()));
         }

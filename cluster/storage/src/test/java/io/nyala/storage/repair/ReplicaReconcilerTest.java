@@ -174,7 +174,12 @@ class ReplicaReconcilerTest {
         MembershipView repairView = worker.services().membership().getView();
         workers.startWorker("a");
         ReplicaReconciler mover = ReplicaReconciler.forCommittedFiles(
-                worker.services(), worker.copier(), () -> repairView, Duration.ofMinutes(5), workers.getClock());
+                worker.services(),
+                worker.copier(),
+                () -> repairView,
+                _ -> false,
+                Duration.ofMinutes(5),
+                workers.getClock());
         mover.moveReplicaSets();
         assertThat(getMembers()).containsExactly("a", "b", "c");
 
@@ -469,6 +474,7 @@ class ReplicaReconcilerTest {
                 worker.services(),
                 worker.copier(),
                 worker.services().membership()::getView,
+                _ -> false,
                 repairDelay,
                 workers.getClock());
     }
