@@ -8,6 +8,8 @@
 | The tests' nodes run the shipped jars, JVM options and AOT cache | A cluster of five nodes and two statements took 12 instead of 23 processor seconds, in one run each |
 | `bin/test` ends with the first lines of each failure, and a failed test keeps its nodes' logs | Three of the four failures had left no message |
 
+With these, a whole run on 5ffdc07e took 27 min 32 s and passed, beside other clusters that kept the machine at a load average of 50 to 190.
+
 Three schedules side by side, with the other clusters as the third, would be shorter, but would restore the load under which the deadlines failed. That was not tried.
 
 The failures were [commit-1020](bugs/commit-1020-probe-reads-all-sockets.md), [catalog-1021](bugs/catalog-1021-write-fails-while-catalog-starts.md) and [runtime-1000](bugs/runtime-1000-slow-tests-time-out.md).
