@@ -2,16 +2,22 @@ package io.nyala.testing.simulation.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.common.NyalaException;
+import io.nyala.execution.ExecutionStatistics;
+import io.nyala.execution.QueryHandle;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.admission.PermitClient;
 import io.nyala.runtime.admission.PermitServer;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.simulation.SimulatedNetwork;
 import io.nyala.testing.simulation.SimulatedTransport;
 import io.nyala.testing.simulation.Simulator;
+import io.nyala.worker.NodeAssignment;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PermitSimulationTest {
     private static final int WORKER_COUNT = 12;
     private static final int QUERY_COUNT = 100;
+    private static final long CAPACITY_BYTES = 1L << 30;
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
     private final Map<WorkerInfo, PermitServer> servers = new LinkedHashMap<>();
@@ -78,6 +86,37 @@ class PermitSimulationTest {
         simulator.runUntil("the second query runs", Duration.ofSeconds(12), waiting::isDone);
     }
 
+    @Test
+    void grownShortQueriesFitTheCapacityOfAWorker() {
+        assertThat(measureGrownQueryBytes(true)).isPositive().isLessThanOrEqualTo(CAPACITY_BYTES);
+    }
+
+    /** A query with max_query_attempts = 1 is not restartable. */
+    @Test
+    @KnownBug(id = "runtime-900", failure = "the in-flight bytes of the running queries")
+    void grownShortQueriesThatCannotRestartFitTheCapacityOfAWorker() {
+        assertThat(measureGrownQueryBytes(false))
+                .as("the in-flight bytes of the running queries")
+                .isLessThanOrEqualTo(CAPACITY_BYTES);
+    }
+
+    /** Starts QUERY_COUNT short queries on one worker, and returns the in-flight bytes of those that it lets run. */
+    private long measureGrownQueryBytes(boolean isRestartable) {
+        startCluster(1);
+        PermitServer server = servers.values().iterator().next();
+        ResourceRequest resources =
+                ResourceRequest.newBuilder().setIsRestartable(isRestartable).build();
+        NodeAssignment assignment = new NodeAssignment(
+                1, "query", 0, 1, null, 1, 0, false, resources, List.of(), List.of(), null, null, List.of(), Map.of(),
+                Map.of());
+        List<QueryHandle> handles = new ArrayList<>();
+        while (handles.size() < QUERY_COUNT) {
+            handles.add(server.startAttempt(assignment, GrownQuery::new));
+        }
+        simulator.runFor(Duration.ofSeconds(1));
+        return handles.stream().mapToLong(QueryHandle::getInFlightBytes).sum();
+    }
+
     private void startCluster(long seed) {
         simulator = new Simulator(seed);
         network = new SimulatedNetwork(simulator);
@@ -88,7 +127,7 @@ class PermitSimulationTest {
             NodeIdentity identity = process.getLocalIdentity();
             servers.put(
                     WorkerInfo.createAlive(identity.name(), identity.incarnation(), process.getLocalAddress(), "rack"),
-                    new PermitServer(process, 1L << 30, 1, () -> 0));
+                    new PermitServer(process, CAPACITY_BYTES, 1, () -> 0));
         }
     }
 
@@ -124,5 +163,35 @@ class PermitSimulationTest {
                 .setRoleId(permitId % 3)
                 .setAdmission(admission)
                 .build();
+    }
+
+    /** A query that holds 32 MiB of pages from its start until it is canceled. */
+    private static final class GrownQuery implements QueryHandle {
+        private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
+
+        @Override
+        public CompletableFuture<Void> getCompletionFuture() {
+            return completionFuture;
+        }
+
+        @Override
+        public CompletableFuture<Void> getGrowthFuture() {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public long getInFlightBytes() {
+            return completionFuture.isDone() ? 0 : 32 << 20;
+        }
+
+        @Override
+        public void cancelQuery(NyalaException cause) {
+            completionFuture.completeExceptionally(cause);
+        }
+
+        @Override
+        public ExecutionStatistics getStatistics() {
+            return new ExecutionStatistics(0, 0, 0, 0, 0, List.of());
+        }
     }
 }

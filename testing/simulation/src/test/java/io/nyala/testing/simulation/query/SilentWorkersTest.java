@@ -3,13 +3,18 @@ package io.nyala.testing.simulation.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.simulation.MembershipCluster;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SilentWorkersTest {
     private static final int WORKER_COUNT = 8;
+    private static final int SEED_COUNT = 10;
 
     /** The holders of a file fail together, but a retry finds each silent one only after its own timeout. */
     @Test
@@ -37,6 +42,59 @@ class SilentWorkersTest {
             maxAttemptCount = Math.max(maxAttemptCount, run.supervisor.getAttemptCount());
         }
         assertThat(maxAttemptCount).isEqualTo(3);
+    }
+
+    /** The seed decides how early the membership's probes start the silence timeout of a connection. */
+    @Test
+    @KnownBug(id = "runtime-702", failure = "the time from the fault to the error of the statement")
+    void errorComesWithinTheDeadlineOfOneFaultThatTwoQueriesOfAStatementMeet() {
+        int workerCount = 16;
+        RunOptions options = new RunOptions(3, 0, false, 0, false);
+        ModelQuery firstQuery = ModelQuery.create(ModelQuery.Shape.GATHER, workerCount, 5, 1, 1, 1, 1, 1, 1);
+        ModelQuery secondQuery = ModelQuery.create(ModelQuery.Shape.GATHER, workerCount, 5, 12);
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            QueryCluster cluster = new QueryCluster(seed, workerCount);
+            cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
+            // One holder of the first query's files, and all holders of the second one's.
+            for (String name : List.of("worker-1", "worker-12", "worker-13", "worker-14")) {
+                cluster.network.getProcess(name).pauseProcess();
+            }
+            Set<String> suspectNames = new HashSet<>();
+
+            QueryCluster.Run firstRun = cluster.startQuery("worker-0", firstQuery, options, suspectNames)
+                    .awaitEnd(Duration.ofSeconds(30));
+            QueryCluster.Run secondRun = cluster.startQuery("worker-0", secondQuery, options, suspectNames)
+                    .awaitEnd(Duration.ofSeconds(30));
+
+            assertThat(firstRun.error).isNull();
+            assertThat(secondRun.error).isNotNull();
+            assertThat(firstRun.elapsed.plus(secondRun.elapsed))
+                    .as("the time from the fault to the error of the statement, with seed %d", seed)
+                    .isLessThan(Duration.ofSeconds(15));
+        }
+    }
+
+    /** One worker dies, and the others lose their links to each other, but not to the coordinator. */
+    @Test
+    @KnownBug(id = "runtime-702", failure = "the time from the fault to the error of the query")
+    void errorComesWithinTheDeadlineOfOneFaultThatCutsLinksBetweenOtherWorkers() {
+        int workerCount = 16;
+        ModelQuery query = ModelQuery.create(ModelQuery.Shape.SHUFFLE, workerCount, 5, 4);
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            QueryCluster cluster = new QueryCluster(seed, workerCount);
+            cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
+            cluster.network.getProcess("worker-4").killProcess();
+            cluster.network.addPartition((sender, receiver) ->
+                    !sender.equals(receiver) && !sender.equals("worker-0") && !receiver.equals("worker-0"));
+
+            QueryCluster.Run run = cluster.startQuery("worker-0", query, new RunOptions(3, 0, false, 0, false))
+                    .awaitEnd(Duration.ofSeconds(30));
+
+            assertThat(run.error).isNotNull();
+            assertThat(run.elapsed)
+                    .as("the time from the fault to the error of the query, with seed %d", seed)
+                    .isLessThan(Duration.ofSeconds(15));
+        }
     }
 
     @Test
