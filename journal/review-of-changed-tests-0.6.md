@@ -43,3 +43,21 @@ The script of [rollup-703](bugs/rollup-703-one-build-stalls-all.md) passes becau
 `RollupBuildTest.buildOfAHugeJoinEndsAndDelaysNoOtherObject` does. It declares a rollup of 4e10 pairs, and waits for "processor time" in `system.rollups`, a text that only the limit's error has. It passed in this review.
 
 No test takes an automatic rollup to the limit, cancels a build by `DROP`, or stops one that finds no permit.
+
+## Later changes
+
+A second model reviewer, which wrote none of them, read these changes between 7389761f and 328ec37e. It did not run the tests, against either fixed or broken code.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `SessionHeapTest`, the case of runtime-33 | Stricter checks, but a lighter workload | It must pass now, and checks a wait, the row counts and the log. It runs 16 exports on one worker with 2 query threads, instead of 48 in 24 sessions on two workers with 8. So the value no longer crosses an exchange between workers |
+| `OverloadTest`, the case of runtime-703 | Less strict in time | The 13 roles have 60 s to get their permits, instead of 10 s. A permit is still a twelfth of the pool, and the queries never end, so an unbounded wait still fails. It adds the class's checks for leaks |
+| `HolderBurstTest` | As strict | The same workload and assertion, and it must pass now. The class's timeout is 600 s instead of 240 s. As before, it ignores the results of the exports |
+| `SlowHandshakeTest`, the case of runtime-704 | Stricter | The same silence timeout. It also checks the error's text, and that the control connection still works |
+| `MetadataDiskTest` | Stricter | The query after the corruption must succeed now. The known bug has a new case with a write, and `CREATE INDEX` is checked beside a blocked disk |
+| `StorageDirectoriesTest`, the case of operations-711 from `ForeignDiskTest` | Stricter | The same exchange of disks. It requires exactly one alert with its text, at two starts, and tests the remedy |
+| `LostEpochSimulationTest` | Stricter | Two cases of catalog-39 moved here with the same steps, and must pass now. One also runs with restarted witnesses, and a third is new |
+| `KnownOperatorBugsTest` | Unchanged | It has no difference between these commits |
+| `ImportMembershipTest` | Stricter | It reads the source's existence at the same step. A failure of the added remedy does not count as the known bug |
+| `DumpTest` | Stricter | It still compares the rows after two plain restores, and again after one with quoted identifiers |
+| `CsvChunksTest` | As strict | The expected rows follow the new rule that CR CR LF is one line break, by a pattern that shares no code with the product. The seed, rounds and bounds are the same |

@@ -11,3 +11,5 @@
 **Test.** `StorageDirectoriesTest.replicasWithoutAnOwnerInTheDataDirectoryAreUsedUnlessOnlyTheyWereReplaced`, which was written with the fix. The tester's script showed the bug.
 
 **Cost.** An own `files` that was moved to another disk and has also lost its owner needs the operator. At the first start of 0.6, and the first after a move or copy of the data directory, there is no identity to compare. Its `cluster-id` then stands for `files` too.
+
+**Open.** `ForeignDiskTest` shows the adoption after an upgrade and after a move, as a known bug. No known-bug test covers a copy.

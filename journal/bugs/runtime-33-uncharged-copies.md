@@ -38,3 +38,6 @@ The query starts again with permits on its workers, the coordinator included, wh
 With `max_query_attempts = 1` nothing changes. The copies of a computed value are still not covered; 24 concurrent exports of one of 22 MB passed in one run.
 
 **Test.** `SessionHeapTest.concurrentExportsOfALongValueWaitForMemory`. It replaces an intermittent known-bug test, and first checks that one of two queries on the value waits. That check failed without the limit on pages.
+
+**Open.** The known-bug test `LongValueSpoolTest` shows one cause: a spool holds 22 MiB of an unwritten value, and the pool counts 0 bytes. It does not show the 53200, which depends on the collector's timing.
+The failed attempt above charged this copy, so a pass of that test alone does not close the bug.

@@ -25,7 +25,8 @@ The leader now announces at once that it lacks witnesses. `CatalogCalls` subtrac
 Failing every write once the outage is 10 s old was rejected, since one that begins shortly before the workers return would lose its wait.
 
 **Left.** The three calls of the last row. A keyed insert failed after 20.7 s: its query began only after 7 s, and then met two silences. `FaultDeadline` is per query, not per statement.
-A write failed after 16.1 s, and a read after 15.8 s; neither was traced. A replica or a link between other workers keeps the rule of two silences. No test shows these.
+A write failed after 16.1 s, and a read after 15.8 s; neither was traced. A replica or a link between other workers keeps the rule of two silences.
+Two known-bug cases of `SilentWorkersTest` show a statement of two queries, which fails after 16.0 s with the first seed, and cut links, with 15.0 to 16.0 s over ten seeds. No test covers a silent replica.
 
 **Cost.** A query can fail at 13.5 s that a further attempt would have answered later. A long write that reaches its commit in an outage of the witnesses waits until that outage is 13 s old, and no longer a further 12 s.
 The announcement has one more field, which 0.5 neither sends nor reads.

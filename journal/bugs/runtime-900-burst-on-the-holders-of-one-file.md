@@ -32,3 +32,5 @@ Short queries of over 256 KiB restart and wait for permits in a smaller burst th
 
 **Test.** `SessionHeapTest.shortQueriesThatHoldLargePagesWaitForPermits` and `ExecutionEngineTest.batchesOfWaitingQueriesCountTowardGrowth` both failed with the counting turned off. `MemoryPoolTest` covers queries with permits.
 `HolderBurstTest` is the unchanged burst on nine workers, which failed in its one run before the fix, and passed in three of three with it. No test covers the size of the permits or of the windows.
+
+**Open.** `PermitSimulationTest.grownShortQueriesThatCannotRestartFitTheCapacityOfAWorker` is a known-bug test: a worker with a capacity of 1 GiB lets 100 queries of 32 MiB run. The same queries fit if they can restart.
