@@ -47,12 +47,31 @@ final class AvailabilityChecker {
                     && write.outcome() != Event.Outcome.ABANDONED
                     && !hasLostConflict(write)
                     && !hasRemovedCoordinator(call)
+                    && !hasLostCoordinatorDuringPause(write)
                     && !isMissingFromWholeSet(call)
                     && findFaults(call).isEmpty()) {
                 violations.add(Violation.createForCall("P6", call, "a write failed without a fault: " + call.error()));
             }
         }
         return violations;
+    }
+
+    /** A write that pauses between its statements finds its connection closed if the coordinator was killed meanwhile. */
+    private boolean hasLostCoordinatorDuringPause(Write write) {
+        Call call = write.call();
+        return call.hasErrorState("08006")
+                && history.getEvents(Write.class).stream()
+                        .filter(step -> step.outcome() == Event.Outcome.PREPARED
+                                && step.writeId() == write.writeId()
+                                && step.call().session() == call.session()
+                                && step.call().coordinator().equals(call.coordinator()))
+                        .mapToLong(step -> step.call().endMillis())
+                        .max()
+                        .stream()
+                        .anyMatch(pauseMillis ->
+                                History.findOverlappingFaults(faults, pauseMillis, call.startMillis()).stream()
+                                        .anyMatch(fault -> fault.kind().killsProcess()
+                                                && fault.nodes().contains(call.coordinator())));
     }
 
     /** Whether write failed with 40001, and a write that may conflict with it can have committed meanwhile. */

@@ -30,6 +30,10 @@ enum FaultKind {
         return this == FOREIGN_DISK || this == REMOVAL;
     }
 
+    boolean killsProcess() {
+        return this == KILL || this == RESTART || this == OUTAGE || this == FOREIGN_DISK || isDiskLoss();
+    }
+
     boolean isDiskLoss() {
         return this == OLD_DISK || this == EMPTY_DISK;
     }

@@ -203,6 +203,32 @@ class HistoryTest {
         assertThat(findPromises(createFault("catalog", "catalog-1"), write)).containsExactly("P4");
     }
 
+    /** The client pauses from 200 to 8,000 ms, and the fault has ended before that. */
+    @ParameterizedTest
+    @CsvSource({
+        "08006, KILL, true, 1000, true",
+        "08006, OUTAGE, true, 1000, true",
+        "08006, KILL, false, 1000, false",
+        "08006, FREEZE, true, 1000, false",
+        "08006, KILL, true, 110, false",
+        "57P03, KILL, true, 1000, false"
+    })
+    void connectionMayBeLostOnlyToAKillOfItsCoordinatorDuringAPause(
+            String sqlState, FaultKind kind, boolean isCoordinator, long faultMillis, boolean isValid) {
+        Write step =
+                new Write(new Call(WRITER, COORDINATOR, 190, 200, null), WriteKind.UNDROP, 2, true, Outcome.PREPARED);
+        Write failure = new Write(
+                new Call(WRITER, COORDINATOR, 8000, 8001, sqlState + " error"),
+                WriteKind.UNDROP,
+                2,
+                true,
+                Outcome.FAILED);
+        Fault fault = new Fault(
+                kind, "worker", List.of(isCoordinator ? COORDINATOR : "worker-9"), faultMillis, faultMillis + 50);
+
+        assertThat(findPromises(step, failure, fault)).isEqualTo(isValid ? List.of() : List.of("P6"));
+    }
+
     @Test
     void conflictOfAnAppendViolatesP6WithoutAFault() {
         Call call = new Call(WRITER, COORDINATOR, 2000, 2010, "40001 could not serialize access");
