@@ -13,3 +13,10 @@ With these, a whole run on 5ffdc07e took 27 min 32 s and passed, beside other cl
 Three schedules side by side, with the other clusters as the third, would be shorter, but would restore the load under which the deadlines failed. That was not tried.
 
 The failures were [commit-1020](bugs/commit-1020-probe-reads-all-sockets.md), [catalog-1021](bugs/catalog-1021-write-fails-while-catalog-starts.md) and [runtime-1000](bugs/runtime-1000-slow-tests-time-out.md).
+
+**Two tests that were wrong** failed in the next run, on 328ec37e. A model reviewer confirmed both causes, and found the first replacements less strict; these are the ones that it proposed.
+
+| Test | Wrong assumption | Replacement |
+|---|---|---|
+| `PowerLossTest`, through the history checker | A client notices the kill of its coordinator during the fault. With the AOT cache a whole outage took 6.3 s, within a client's pause of 8 s | A call records when its connection was opened. 08006 is explained by a later kill of that coordinator, and `HistoryTest` plants the cases that are not |
+| `MetadataVisibilityTest` | A file has a replica on the worker that wrote it. Its id selects three of four workers, and the loads of the system logs shift the ids | The set-up writes until that worker has one. Other tests with four or more workers were not searched for this |

@@ -47,7 +47,7 @@ final class AvailabilityChecker {
                     && write.outcome() != Event.Outcome.ABANDONED
                     && !hasLostConflict(write)
                     && !hasRemovedCoordinator(call)
-                    && !hasLostCoordinatorDuringPause(write)
+                    && !hasLostIdleConnection(call)
                     && !isMissingFromWholeSet(call)
                     && findFaults(call).isEmpty()) {
                 violations.add(Violation.createForCall("P6", call, "a write failed without a fault: " + call.error()));
@@ -56,22 +56,14 @@ final class AvailabilityChecker {
         return violations;
     }
 
-    /** A write that pauses between its statements finds its connection closed if the coordinator was killed meanwhile. */
-    private boolean hasLostCoordinatorDuringPause(Write write) {
-        Call call = write.call();
+    /** A client notices the kill of its coordinator only at its next call, which may begin after the restart. */
+    private boolean hasLostIdleConnection(Call call) {
         return call.hasErrorState("08006")
-                && history.getEvents(Write.class).stream()
-                        .filter(step -> step.outcome() == Event.Outcome.PREPARED
-                                && step.writeId() == write.writeId()
-                                && step.call().session() == call.session()
-                                && step.call().coordinator().equals(call.coordinator()))
-                        .mapToLong(step -> step.call().endMillis())
-                        .max()
-                        .stream()
-                        .anyMatch(pauseMillis ->
-                                History.findOverlappingFaults(faults, pauseMillis, call.startMillis()).stream()
-                                        .anyMatch(fault -> fault.kind().killsProcess()
-                                                && fault.nodes().contains(call.coordinator())));
+                && faults.stream()
+                        .anyMatch(fault -> fault.kind().killsProcess()
+                                && fault.nodes().contains(call.coordinator())
+                                && fault.startMillis() >= call.connectedMillis()
+                                && fault.startMillis() <= call.startMillis());
     }
 
     /** Whether write failed with 40001, and a write that may conflict with it can have committed meanwhile. */
@@ -136,7 +128,9 @@ final class AvailabilityChecker {
                 && workerFaults.size() == 1
                 && !stopsSeveralWorkers(workerFaults.getFirst())
                 && !workerFaults.getFirst().nodes().contains(read.call().coordinator());
-        if ((workerFaults.isEmpty() || isCoveredByRetry) && !hasRemovedCoordinator(read.call())) {
+        if ((workerFaults.isEmpty() || isCoveredByRetry)
+                && !hasRemovedCoordinator(read.call())
+                && !hasLostIdleConnection(read.call())) {
             violations.add(Violation.createForCall(
                     overlapping.size() > workerFaults.size() ? "P5" : "P6",
                     read.call(),

@@ -41,6 +41,7 @@ final class Client implements AutoCloseable {
     private String coordinator = "";
     private int session = SESSION_COUNT.incrementAndGet();
     private long highestVersion;
+    private long connectedMillis;
     private boolean hasWriteAfterLastRead;
 
     Client(HistoryFile history, String schemaName, Duration timeout, int maxAttemptCount) {
@@ -68,6 +69,7 @@ final class Client implements AutoCloseable {
             hasWriteAfterLastRead = false;
         }
         try {
+            connectedMillis = history.getElapsedMillis();
             connection = endpoint.openConnection(timeout);
             coordinator = endpoint.name();
             executeSql("SET search_path = " + schemaName);
@@ -261,7 +263,7 @@ final class Client implements AutoCloseable {
     }
 
     private Call createCall(long startMillis, @Nullable String error) {
-        return new Call(session, coordinator, startMillis, history.getElapsedMillis(), error);
+        return new Call(session, coordinator, startMillis, history.getElapsedMillis(), error, connectedMillis);
     }
 
     private String handleError(SQLException error) {

@@ -39,7 +39,13 @@ sealed interface Event {
             String coordinator,
             long startMillis,
             long endMillis,
-            @Nullable String error) {
+            @Nullable String error,
+            long connectedMillis) {
+        /** For a call on a connection that was opened at startMillis. */
+        Call(int session, String coordinator, long startMillis, long endMillis, @Nullable String error) {
+            this(session, coordinator, startMillis, endMillis, error, startMillis);
+        }
+
         /** @param statePattern a regular expression for the five characters of a SQLSTATE */
         boolean hasErrorState(String statePattern) {
             return error != null && error.split(" ", 2)[0].matches(statePattern);

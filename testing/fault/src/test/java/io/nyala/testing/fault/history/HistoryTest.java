@@ -203,30 +203,25 @@ class HistoryTest {
         assertThat(findPromises(createFault("catalog", "catalog-1"), write)).containsExactly("P4");
     }
 
-    /** The client pauses from 200 to 8,000 ms, and the fault has ended before that. */
+    /** The connection is opened at 2,000 ms and used at 8,000 ms. Each fault lasts 1,000 ms. */
     @ParameterizedTest
     @CsvSource({
-        "08006, KILL, true, 1000, true",
-        "08006, OUTAGE, true, 1000, true",
-        "08006, KILL, false, 1000, false",
-        "08006, FREEZE, true, 1000, false",
-        "08006, KILL, true, 110, false",
-        "57P03, KILL, true, 1000, false"
+        "08006, KILL, true, 3000, true",
+        "08006, OUTAGE, true, 3000, true",
+        "08006, KILL, false, 3000, false",
+        "08006, FREEZE, true, 3000, false",
+        "08006, KILL, true, 1500, false",
+        "08006, KILL, true, 9000, false",
+        "57P03, KILL, true, 3000, false"
     })
-    void connectionMayBeLostOnlyToAKillOfItsCoordinatorDuringAPause(
+    void idleConnectionMayBeLostOnlyToAKillOfItsCoordinator(
             String sqlState, FaultKind kind, boolean isCoordinator, long faultMillis, boolean isValid) {
-        Write step =
-                new Write(new Call(WRITER, COORDINATOR, 190, 200, null), WriteKind.UNDROP, 2, true, Outcome.PREPARED);
-        Write failure = new Write(
-                new Call(WRITER, COORDINATOR, 8000, 8001, sqlState + " error"),
-                WriteKind.UNDROP,
-                2,
-                true,
-                Outcome.FAILED);
+        Call call = new Call(WRITER, COORDINATOR, 8000, 8001, sqlState + " error", 2000);
         Fault fault = new Fault(
-                kind, "worker", List.of(isCoordinator ? COORDINATOR : "worker-9"), faultMillis, faultMillis + 50);
+                kind, "worker", List.of(isCoordinator ? COORDINATOR : "worker-9"), faultMillis, faultMillis + 1000);
 
-        assertThat(findPromises(step, failure, fault)).isEqualTo(isValid ? List.of() : List.of("P6"));
+        assertThat(findPromises(new Write(call, WriteKind.APPEND, 2, true, Outcome.FAILED), fault))
+                .isEqualTo(isValid ? List.of() : List.of("P6"));
     }
 
     @Test

@@ -173,14 +173,15 @@ class MetadataVisibilityTest {
 
     @Test
     void cutOffWorkerAuthorizesOnlyRolesThatASuperuserAllowedToReadStale() throws SQLException {
-        // A write avoids a worker that counts as slow, as one may after the restarts of another test.
-        Await.waitUntil("worker-1, which will run alone, holds the table's file", () -> {
+        // worker-1 will run alone. The file id selects three of the four workers, so a few writes may be needed.
+        String localFileQuery =
+                "SELECT 1 FROM system.files WHERE table_name = 'salaries' AND 'worker-1' = ANY (replicas)";
+        for (int writeCount = 0; cluster.executeSql(0, localFileQuery).isEmpty(); writeCount++) {
+            assertThat(writeCount)
+                    .as("the writes without a replica on worker-1")
+                    .isLessThan(30);
             cluster.executeSql(0, "DROP TABLE IF EXISTS salaries; CREATE TABLE salaries AS SELECT 7 AS amount");
-            return !cluster.executeSql(
-                            0,
-                            "SELECT 1 FROM system.files WHERE table_name = 'salaries' AND 'worker-1' = ANY (replicas)")
-                    .isEmpty();
-        });
+        }
         cluster.executeSql(0, """
                 CREATE ROLE clerk LOGIN PASSWORD 'secret';
                 CREATE ROLE dashboard LOGIN PASSWORD 'secret';
