@@ -38,7 +38,8 @@ So each further fix needs such a tester. Old bugs still turn up too: commit-1142
 ## Tests that are still weak
 
 `ConcurrentModificationTest`, `ImportMembershipTest`, `S3Test`, `ExternalCacheTest` and `RelayedExchangeTest`; the count of uses in `DerivedDataDifferentialTest`; and the five fixes that no test needs. No fault test checks the replicas of the system logs.
-[Reviewers](review-of-changed-tests-0.6.md) read the changed tests. One run of `IsolatedCoordinatorTest` failed on a port conflict, beside other clusters.
+[Reviewers](review-of-changed-tests-0.6.md) read the changed tests, and found two less strict that are not restored: the case of runtime-33 in `SessionHeapTest` has a lighter workload, and that of runtime-703 in `OverloadTest` allows 60 s instead of 10.
+Other fault tests may assume that a file has a replica on its writer, as [one did](test-schedule.md). One run of `IsolatedCoordinatorTest` failed on a port conflict, beside other clusters.
 
 The [independent checker](promise-check-0.6.md) is in `testing/checker`. It must run again on the final code, with long requests, TLS, backups, Iceberg and its default schedule of all faults.
 The other limits with no known fix are not in the known issues. The [contradictions](contradictions-of-0.5.md) between documents are settled.
