@@ -14,7 +14,7 @@ import java.util.Map;
  *
  * @param values the value of each of COLUMN_NAMES
  */
-public record QueryBreakdown(List<Double> values, String slowestNodeName) {
+public record QueryBreakdown(List<Double> values, String slowestNodeName, String queryId) {
     static final List<String> COLUMN_NAMES = List.of(
             "elapsed_ms",
             "fence_ms",
@@ -37,7 +37,7 @@ public record QueryBreakdown(List<Double> values, String slowestNodeName) {
     /** Returns the breakdowns by query seed. A worker keeps only its recent queries, so some may be missing. */
     static Map<Long, QueryBreakdown> readBreakdowns(Connection connection, long runId) throws SQLException {
         String sql = """
-                SELECT substring(text FROM '/\\* %d (-?\\d+) \\*/')::bigint, coalesce(slowest_node_name, ''), %s
+                SELECT substring(text FROM '/\\* %d (-?\\d+) \\*/')::bigint, coalesce(slowest_node_name, ''), query_id, %s
                 FROM system.queries WHERE text ~ '/\\* %d -?\\d+ \\*/'""".formatted(runId, String.join(", ", COLUMN_NAMES), runId);
         Map<Long, QueryBreakdown> breakdowns = new HashMap<>();
         try (Statement statement = connection.createStatement();
@@ -45,11 +45,11 @@ public record QueryBreakdown(List<Double> values, String slowestNodeName) {
             while (rows.next()) {
                 List<Double> values = new ArrayList<>();
                 for (int index = 0; index < COLUMN_NAMES.size(); index++) {
-                    values.add(rows.getDouble(index + 3));
+                    values.add(rows.getDouble(index + 4));
                 }
                 breakdowns.merge(
                         rows.getLong(1),
-                        new QueryBreakdown(values, rows.getString(2)),
+                        new QueryBreakdown(values, rows.getString(2), rows.getString(3)),
                         (first, second) ->
                                 first.getValue("elapsed_ms") > second.getValue("elapsed_ms") ? first : second);
             }

@@ -222,7 +222,7 @@ public final class RunReport {
     }
 
     /** Uses the nearest rank. */
-    private static double getPercentile(double[] sortedValues, double fraction) {
+    public static double getPercentile(double[] sortedValues, double fraction) {
         return sortedValues.length == 0
                 ? Double.NaN
                 : sortedValues[(int) Math.ceil(fraction * sortedValues.length) - 1];

@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 
 /** One worker's processor, and the settings and counters that it shares with the preloaded library machine.c. */
@@ -60,6 +61,15 @@ final class EmulatedMachine {
         builder.command().addAll(0, List.of("taskset", "--cpu-list", Integer.toString(processorId)));
         builder.environment().put("LD_PRELOAD", library.toString());
         builder.environment().put("NYALA_MACHINE_FILE", fieldFile.toString());
+    }
+
+    /** Returns the ticks that the processor has spent in each state, in the order of /proc/stat. */
+    long[] readProcessorTicks() throws IOException {
+        return Files.readAllLines(Path.of("/proc/stat")).stream()
+                .filter(line -> line.startsWith("cpu" + processorId + " "))
+                .flatMap(line -> Arrays.stream(line.split(" ", -1)).skip(1))
+                .mapToLong(Long::parseLong)
+                .toArray();
     }
 
     long getField(Field field) {

@@ -6,15 +6,22 @@ import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.slice.EmulatedMachine.Field;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The workers' processor time by kind of thread, and their network traffic, in the measured part of a run. */
 final class ProcessorAccount implements RunObserver {
+    /** The first columns of /proc/stat. */
+    private static final List<String> STATE_NAMES =
+            List.of("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal");
+
     private final SliceCluster cluster;
+    private final long[] ticksByState = new long[STATE_NAMES.size()];
     private final Map<String, ThreadTime> timesByName = new HashMap<>();
     private double workerSeconds;
     private long messageCount;
@@ -30,6 +37,7 @@ final class ProcessorAccount implements RunObserver {
         WorkloadDriver.sleepUntil(timeline.measuredNanos());
         messageCount = -sumField(Field.MESSAGE_COUNT);
         byteCount = -sumField(Field.BYTE_COUNT);
+        addStateTicks(-1);
         Map<Path, ThreadTime> lastTimes = readTimes();
         do {
             WorkloadDriver.sleepUntil(Math.min(timeline.endNanos(), System.nanoTime() + 1_000_000_000));
@@ -41,6 +49,7 @@ final class ProcessorAccount implements RunObserver {
                         (left, right) -> left.addTime(right, 1));
             });
         } while (System.nanoTime() < timeline.endNanos());
+        addStateTicks(1);
         messageCount += sumField(Field.MESSAGE_COUNT);
         byteCount += sumField(Field.BYTE_COUNT);
         workerSeconds = cluster.workers.size() * (double) (System.nanoTime() - timeline.measuredNanos()) / 1e9;
@@ -55,9 +64,19 @@ final class ProcessorAccount implements RunObserver {
                 .map(time -> "%s %.1f (%.1f)"
                         .formatted(time.name(), time.getTicks() / workerSeconds, time.systemTicks() / workerSeconds))
                 .collect(Collectors.joining(", ", "% of a worker's processor (in the kernel): ", "")));
+        System.out.println(IntStream.range(0, ticksByState.length)
+                .mapToObj(index -> "%s %.1f".formatted(STATE_NAMES.get(index), ticksByState[index] / workerSeconds))
+                .collect(Collectors.joining(", ", "% of a worker's processor by state: ", "")));
         System.out.printf(
                 "per worker and second: %.0f socket calls, %.2f MB sent or received%n",
                 messageCount / workerSeconds, byteCount / workerSeconds / 1e6);
+    }
+
+    private void addStateTicks(int sign) throws IOException {
+        for (EmulatedMachine machine : cluster.machines) {
+            long[] ticks = machine.readProcessorTicks();
+            Arrays.setAll(ticksByState, index -> ticksByState[index] + sign * ticks[index]);
+        }
     }
 
     private long sumField(Field field) {

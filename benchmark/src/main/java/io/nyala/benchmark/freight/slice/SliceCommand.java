@@ -34,6 +34,8 @@ import picocli.CommandLine.Option;
             "Each has one processor, and the fleet's JVM options and network cost. Rates are those of the whole fleet. Needs Linux and gcc."
         })
 public final class SliceCommand implements Callable<Integer> {
+    private record StageResult(RunRecord run, ProcessorAccount account, List<QueryProfile> profiles) {}
+
     @Mixin
     private DataOptions dataOptions = new DataOptions();
 
@@ -70,6 +72,9 @@ public final class SliceCommand implements Callable<Integer> {
     @Option(names = "--later-settings", split = ",", description = "Like --later-rates, each with one more name=value")
     private List<String> laterSettings = List.of();
 
+    @Option(names = "--phases", description = "Also reports when the workers ended each phase of the last queries")
+    private boolean reportsPhases;
+
     @Option(names = "--setup-file", description = "SQL to run after the load, such as CREATE ROLLUP")
     private @Nullable Path setupFile;
 
@@ -88,7 +93,7 @@ public final class SliceCommand implements Callable<Integer> {
             stages.add(traffic.withRate(traffic.rate, traffic.durationSeconds));
             stages.getLast().settings.add(setting);
         }
-        List<Map.Entry<RunRecord, ProcessorAccount>> results = new ArrayList<>();
+        List<StageResult> results = new ArrayList<>();
         try (BenchmarkCluster launched = BenchmarkCluster.startCluster(
                 nyalaCommand, directory.resolve("cluster"), dataOptions.getWorkerCount(), arguments)) {
             List<String> urls = FreightLoader.loadLocalCluster(data, launched, directory, null);
@@ -111,15 +116,17 @@ public final class SliceCommand implements Callable<Integer> {
                 stage.usesLabels = !observers.isEmpty();
                 ProcessorAccount account = new ProcessorAccount(cluster);
                 observers.add(account);
-                results.add(Map.entry(
-                        new WorkloadDriver(data, urls, stage).runWorkload(observers.toArray(RunObserver[]::new)),
-                        account));
+                RunRecord run =
+                        new WorkloadDriver(data, urls, stage).runWorkload(observers.toArray(RunObserver[]::new));
+                results.add(new StageResult(
+                        run, account, reportsPhases ? ProfileReader.readProfiles(cluster, run) : List.of()));
             }
         }
         int exitStatus = 0;
-        for (Map.Entry<RunRecord, ProcessorAccount> result : results) {
-            exitStatus |= RunEvaluation.evaluateRun(result.getKey(), traffic.checkedShare, Set.of());
-            result.getValue().printAccount();
+        for (StageResult result : results) {
+            exitStatus |= RunEvaluation.evaluateRun(result.run(), traffic.checkedShare, Set.of());
+            result.account().printAccount();
+            new PhaseReport(System.out).printReport(result.profiles());
         }
         return exitStatus;
     }
