@@ -43,7 +43,20 @@ public final class ExpressionRewrites {
                                 unnest.calls(),
                                 call -> new SetCall(call.name(), mapList(call.arguments(), rewriter), call.outputs())),
                         unnest.ordinality());
-            default -> node;
+            case PlanNode.Aggregate _,
+                    PlanNode.Window _,
+                    PlanNode.RankFilter _,
+                    PlanNode.SecurityBarrier _,
+                    PlanNode.Sort _,
+                    PlanNode.TopN _,
+                    PlanNode.Limit _,
+                    PlanNode.UnionAll _,
+                    PlanNode.RecursiveUnion _,
+                    PlanNode.WorkTableScan _,
+                    PlanNode.TableWrite _,
+                    PlanNode.RemoteSource _,
+                    PlanNode.SharedScan _,
+                    PlanNode.TopGroupStep _ -> node;
         };
     }
 

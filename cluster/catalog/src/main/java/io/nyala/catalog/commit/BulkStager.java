@@ -2,7 +2,6 @@ package io.nyala.catalog.commit;
 
 import io.nyala.catalog.context.CatalogRuntime;
 import io.nyala.catalog.context.WorkerRegistry;
-import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
@@ -64,7 +63,7 @@ final class BulkStager {
     private CompletableFuture<?> registerReplicaSets(List<Change> changes) {
         MetadataState state = runtime.store().getState();
         List<Operation.RegisterReplicaSet> operations = changes.stream()
-                .flatMap(change -> CatalogStore.listNewFiles(change).stream())
+                .flatMap(change -> change.listNewFiles().stream())
                 .filter(file -> !file.isExternal())
                 .map(NewFile::workerNames)
                 .distinct()

@@ -1,10 +1,10 @@
 package io.nyala.catalog.commit;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.nyala.catalog.state.CatalogStore;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.Blob;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.file.NewFile;
@@ -147,8 +147,7 @@ final class MetadataBudget {
 
     /** Compaction may rewrite files that an earlier release has accepted. */
     private static void checkPartitionValues(Change change) {
-        for (NewFile file :
-                change instanceof Change.ReplaceFiles ? List.<NewFile>of() : CatalogStore.listNewFiles(change)) {
+        for (NewFile file : change instanceof Change.ReplaceFiles ? List.<NewFile>of() : change.listNewFiles()) {
             int sizeBytes = file.partitionValues().stream().allMatch(Long.class::isInstance)
                     ? 0
                     : new BinaryWriter()
@@ -169,18 +168,25 @@ final class MetadataBudget {
                     Change.CreateView _,
                     Change.CreateObject _,
                     Change.ReplaceObject _,
-                    Change.AddColumn _,
-                    Change.DropColumn _,
-                    Change.RenameColumn _,
-                    Change.AlterColumnType _,
-                    Change.DropNotNull _,
+                    Change.ColumnChange _,
                     Change.SetPrimaryKey _,
                     Change.SetExtension _,
                     Change.CreateRole _,
                     Change.AlterRole _,
                     Change.SetMembership _,
                     Change.SetPrivileges _ -> true;
-            default -> false;
+            case Change.RenameSchema _,
+                    Change.DropSchema _,
+                    Change.DropRelation _,
+                    Change.UndropTable _,
+                    Change.RenameRelation _,
+                    Change.DropObject _,
+                    Change.SetOwner _,
+                    Change.DropRole _,
+                    Change.FileChange _,
+                    Change.Bookkeeping _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> false;
         };
     }
 

@@ -11,7 +11,6 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.ChangeReader;
 import io.nyala.metadata.codec.ChangeWriter;
 import io.nyala.metadata.codec.Delta;
-import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.CommitRequest;
 import io.nyala.metadata.proto.CommitResponse;
@@ -50,19 +49,6 @@ public final class CatalogStore implements TopicSource {
      * whether the cluster has continued from that state. See journal/bugs/operations-22-replay-of-array-partition-keys.md.
      */
     private @Nullable CatalogStore rehashedStore;
-
-    /** Returns the files that change adds. */
-    public static List<NewFile> listNewFiles(Change change) {
-        return switch (change) {
-            case Change.AddFiles add -> add.files();
-            case Change.OverwritePartitions overwrite -> overwrite.files();
-            case Change.FingerprintedRequest.Overwrite request ->
-                request.overwrite().files();
-            case Change.ReplaceFiles replace -> replace.addedFiles();
-            case Change.DeleteRows delete -> delete.vectorFiles();
-            default -> List.of();
-        };
-    }
 
     public static CatalogEntry createEntry(CommitRequest request, int formatVersion) {
         return CatalogEntry.newBuilder()

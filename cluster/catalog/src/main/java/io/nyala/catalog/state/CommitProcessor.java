@@ -114,7 +114,7 @@ final class CommitProcessor {
         for (Change change : changes) {
             editor.applyChange(change);
             sketches = sketches.recordChange(change, editor, usesInitialHashes);
-            CatalogStore.listNewFiles(change).forEach(file -> writeIds.add(FileIds.getWriteId(file.fileId())));
+            change.listNewFiles().forEach(file -> writeIds.add(FileIds.getWriteId(file.fileId())));
         }
         writeIds.forEach(writeId -> editor.applyChange(new Operation.CloseWrite(writeId)));
         if (request.getCommitId() != 0) {

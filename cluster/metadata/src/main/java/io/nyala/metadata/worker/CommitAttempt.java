@@ -1,10 +1,12 @@
 package io.nyala.metadata.worker;
 
 import com.google.protobuf.ByteString;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitClient;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.codec.ChangeWriter;
 import io.nyala.metadata.codec.Delta;
 import io.nyala.metadata.fence.FenceRule;
@@ -60,6 +62,10 @@ final class CommitAttempt {
     /** A commit that reaches the log within this time needs no probe for the barriers of other writes. */
     private static final long SEND_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** Changes that every state rejects, since no role has a negative id. */
+    private static final ByteString WITHDRAWAL =
+            ChangeWriter.encodeChanges(List.of(new Change.Verify(DefinitionKey.ofRoleName(""), -1)));
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final CatalogLink link;
@@ -97,6 +103,9 @@ final class CommitAttempt {
 
     /** True from the start of a probe until it has succeeded. */
     private boolean isProbePending;
+
+    /** Set once a probe has failed. Further copies then have WITHDRAWAL in place of the changes. */
+    private @Nullable Throwable probeError;
 
     /** The part of queuedNanos by which the time in request has been advanced. */
     private long recordedQueueNanos;
@@ -227,7 +236,7 @@ final class CommitAttempt {
         CompletableFuture.supplyAsync(() -> encodeDelayedChanges(delayMicros), encodingExecutor)
                 .whenCompleteAsync(
                         (encodedChanges, error) -> {
-                            if (error == null && undecidedCount == 0) {
+                            if (error == null && undecidedCount == 0 && probeError == null) {
                                 request = request.toBuilder()
                                         .setChanges(encodedChanges)
                                         .build();
@@ -259,7 +268,7 @@ final class CommitAttempt {
         if (reading != null) {
             baseVersion = Math.min(baseVersion, reading.reading().getVersion());
             builder.setDeadline(reading.convertTime(deadlineNanos));
-            if (client != null) {
+            if (client != null && probeError == null) {
                 builder.setClientOrder(client.order().toBuilder()
                         .setConnectedNanos(reading.convertTime(connectedNanos).getNanos())
                         .setBarrierNanos(
@@ -304,13 +313,17 @@ final class CommitAttempt {
             undecidedCount--;
             wasRefused = true;
             lastObstacle = response.getMessage();
-            if (response.getIsOvertaken() && client != null && !isProbePending && !result.isDone()) {
+            if (probeError != null) {
+                failIfDecided(probeError);
+            } else if (response.getIsOvertaken() && client != null && !isProbePending && !result.isDone()) {
                 probeClient(client);
             }
         } else if (response.getOutcome() == CommitResponse.Outcome.OUTCOME_REJECTED) {
+            NyalaException rejection = new NyalaException(
+                            SqlState.fromCode(response.getSqlState()), response.getMessage())
+                    .withHint(response.getHint().isEmpty() ? null : response.getHint());
             result.completeExceptionally(
-                    new NyalaException(SqlState.fromCode(response.getSqlState()), response.getMessage())
-                            .withHint(response.getHint().isEmpty() ? null : response.getHint()));
+                    probeError == null || rejection.hasKind(ErrorKind.UNKNOWN_OUTCOME) ? rejection : probeError);
         } else {
             if (copy.getFollowsSilence()) {
                 link.clearSilence(leader);
@@ -319,7 +332,6 @@ final class CommitAttempt {
         }
     }
 
-    /** If the probe fails while a copy is undecided, the deadline ends the attempt. */
     private void probeClient(CommitClient probedClient) {
         long probeStartNanos = controlLoop.getNanos();
         isProbePending = true;
@@ -334,13 +346,27 @@ final class CommitAttempt {
                                 hasQueued = false;
                                 connectedNanos = probeStartNanos + probeLeaseNanos;
                                 probeLeaseNanos = Math.max(FIRST_PROBE_LEASE_NANOS, 2 * probeLeaseNanos);
-                                isProbePending = false;
-                                sendRequest();
-                            } else if (undecidedCount == 0) {
-                                result.completeExceptionally(error);
+                            } else {
+                                withdrawCommit(error);
                             }
+                            isProbePending = false;
+                            sendRequest();
                         },
                         controlLoop);
+    }
+
+    /** The catalog answers a retry with WITHDRAWAL as applied if it has applied an earlier copy, and otherwise rejects all copies. */
+    private void withdrawCommit(Throwable error) {
+        probeError = error;
+        hasQueued = false;
+        request = request.toBuilder().setChanges(WITHDRAWAL).build();
+        failIfDecided(error);
+    }
+
+    private void failIfDecided(Throwable error) {
+        if (undecidedCount == 0) {
+            result.completeExceptionally(error);
+        }
     }
 
     /** The catalog records the rejection of a retry, and then rejects every other copy too. */

@@ -7,6 +7,7 @@ import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.NewFile;
@@ -218,13 +219,13 @@ public final class GuardedMetadataService implements MetadataService {
 
     private static List<NewFile> listAllNewFiles(List<? extends Change> changes) {
         return changes.stream()
-                .flatMap(change -> listNewFiles(change).stream())
+                .flatMap(change -> change.listNewFiles().stream())
                 .filter(file -> !file.isExternal())
                 .toList();
     }
 
     private static Change mapNewFiles(Change change, UnaryOperator<NewFile> mapper) {
-        List<NewFile> files = listNewFiles(change).stream().map(mapper).toList();
+        List<NewFile> files = change.listNewFiles().stream().map(mapper).toList();
         return switch (change) {
             case Change.AddFiles add -> new Change.AddFiles(add.tableId(), files, add.statistics());
             case Change.OverwritePartitions overwrite ->
@@ -232,17 +233,14 @@ public final class GuardedMetadataService implements MetadataService {
             case Change.ReplaceFiles replace ->
                 new Change.ReplaceFiles(replace.tableId(), replace.removedFileIds(), files);
             case Change.DeleteRows delete -> new Change.DeleteRows(delete.tableId(), files, delete.entries());
-            default -> change;
-        };
-    }
-
-    private static List<NewFile> listNewFiles(Change change) {
-        return switch (change) {
-            case Change.AddFiles add -> add.files();
-            case Change.OverwritePartitions overwrite -> overwrite.files();
-            case Change.ReplaceFiles replace -> replace.addedFiles();
-            case Change.DeleteRows delete -> delete.vectorFiles();
-            default -> List.of();
+            case Change.DeleteFiles _,
+                    Change.DropPartitions _,
+                    Change.SetFileAttributes _,
+                    Change.RecordImport _,
+                    Change.DefinitionChange _,
+                    Change.Bookkeeping _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> change;
         };
     }
 

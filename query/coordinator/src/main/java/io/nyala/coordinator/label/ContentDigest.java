@@ -3,6 +3,7 @@ package io.nyala.coordinator.label;
 import com.google.protobuf.ByteString;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.blob.BlobId;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.file.ImportedFiles;
@@ -38,7 +39,13 @@ final class ContentDigest {
                     hashFields(drop.conditions().stream()
                             .sorted(Comparator.comparingInt(KeyCondition::columnId))
                             .toList());
-                default -> 0;
+                // The statement's digest covers these.
+                case Change.RecordImport _, Change.Deletion _, Change.DefinitionChange _ -> 0;
+                case Change.SetFileAttributes _,
+                        Change.ReplaceFiles _,
+                        Change.Bookkeeping _,
+                        Change.FingerprintedRequest _,
+                        Operation _ -> 0;
             };
             if (digest != 0) {
                 digestsByTable.merge(tableKeys.apply(ChangeTargets.getObjectId(change)), digest, Long::sum);

@@ -3,6 +3,7 @@ package io.nyala.coordinator.label;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
@@ -92,14 +93,7 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                 .flatMap(snapshot -> snapshot.findRelation(ChangeTargets.getObjectId(change)).stream())
                 .flatMap(relation -> relation.findColumn(columnId).stream())
                 .map(Column::name);
-        return switch (change) {
-            case Change.AddColumn add -> nameFinder.apply(add.columnId());
-            case Change.DropColumn drop -> nameFinder.apply(drop.columnId());
-            case Change.RenameColumn rename -> nameFinder.apply(rename.columnId());
-            case Change.AlterColumnType alter -> nameFinder.apply(alter.columnId());
-            case Change.DropNotNull drop -> nameFinder.apply(drop.columnId());
-            default -> Stream.empty();
-        };
+        return change instanceof Change.ColumnChange column ? nameFinder.apply(column.columnId()) : Stream.empty();
     }
 
     /** Returns the effects on the object with name, other than on names and columns. */
@@ -134,6 +128,8 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
                                         .map(_ -> true)))
                         .toList();
             case Change.SetOwner _ -> List.of(ofProperty("the owner", name, ObjectDefinitions::findOwnerName));
+            case Change.SetPrimaryKey _ ->
+                List.of(ofProperty("the primary key", name, ObjectDefinitions::findPrimaryKey));
             case Change.CreateView _ -> List.of(ofProperty("the query", name, ObjectDefinitions::findViewQuery));
             case Change.CreateObject _, Change.ReplaceObject _ ->
                 List.of(ofProperty("the definition", name, ObjectDefinitions::findObjectDefinition));
@@ -149,7 +145,20 @@ record Effect(String description, Function<MetadataSnapshot, Optional<?>> valueF
             // A repetition assigns the next count.
             case Change.SetExtension set when set.tag() == Extension.TABLE_REFRESH_COUNT.getTag() -> List.of();
             case Change.SetExtension set -> List.of(ofExtension(name, set.tag()));
-            default -> List.of();
+            case Change.CreateSchema _,
+                    Change.RenameSchema _,
+                    Change.DropSchema _,
+                    Change.CreateTable _,
+                    Change.DropRelation _,
+                    Change.UndropTable _,
+                    Change.RenameRelation _,
+                    Change.DropObject _,
+                    Change.DropRole _,
+                    Change.ColumnChange _,
+                    Change.FileChange _,
+                    Change.Bookkeeping _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> List.of();
         };
     }
 

@@ -11,6 +11,7 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
 import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.table.PrimaryKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,7 @@ final class ObjectDefinitions {
                                         relation.getExtensions().getValue(Extension.TABLE_SORT_KEY),
                                         new TreeMap<>(relation.getExtensions().valuesByTag()).headMap(0))),
                         snapshot.findTable(objectId).map(TableMetadata::getPartitionKey),
+                        findPrimaryKey(snapshot, objectId),
                         snapshot.findSchema(objectId)
                                 .map(_ -> snapshot.getRelations().stream()
                                         .filter(relation -> relation.getSchemaId() == objectId)
@@ -65,6 +67,16 @@ final class ObjectDefinitions {
                         object.kind() == ObjectKind.FUNCTION
                                 ? SqlFunction.decodeFunction(object).encodeDeclaration()
                                 : object.definition()));
+    }
+
+    /** Returns the name and the column names of the key, since each execution may give its columns other ids. */
+    static Optional<List<?>> findPrimaryKey(MetadataSnapshot snapshot, int tableId) {
+        return snapshot.findTable(tableId).map(table -> {
+            PrimaryKey key = PrimaryKey.of(table);
+            return List.of(
+                    key.name(),
+                    key.listColumns(table).stream().map(Column::name).toList());
+        });
     }
 
     static Optional<String> findOwnerName(MetadataSnapshot snapshot, int objectId) {

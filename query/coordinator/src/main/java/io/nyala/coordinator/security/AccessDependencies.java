@@ -4,6 +4,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.authorization.RowPolicy;
@@ -66,7 +67,26 @@ public final class AccessDependencies {
             case Change.DropRelation drop -> Optional.of(drop.cascade());
             case Change.DropColumn drop -> Optional.of(drop.cascade());
             case Change.DropSchema drop -> Optional.of(drop.cascade());
-            default -> Optional.empty();
+            case Change.CreateSchema _,
+                    Change.RenameSchema _,
+                    Change.CreateTable _,
+                    Change.CreateView _,
+                    Change.UndropTable _,
+                    Change.RenameRelation _,
+                    Change.SetPrimaryKey _,
+                    Change.SetExtension _,
+                    Change.CreateObject _,
+                    Change.ReplaceObject _,
+                    Change.DropObject _,
+                    Change.AddColumn _,
+                    Change.RenameColumn _,
+                    Change.AlterColumnType _,
+                    Change.DropNotNull _,
+                    Change.AccessChange _,
+                    Change.FileChange _,
+                    Change.Bookkeeping _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> Optional.empty();
         };
     }
 }

@@ -7,6 +7,7 @@ import io.nyala.coordinator.security.AuditLog;
 import io.nyala.coordinator.transaction.PendingChanges;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.Schema;
@@ -128,7 +129,23 @@ final class StatementAudit {
                     Change.DropColumn _,
                     Change.RenameColumn _,
                     Change.AlterColumnType _ -> true;
-            default -> false;
+            case Change.CreateSchema _,
+                    Change.RenameSchema _,
+                    Change.DropSchema _,
+                    Change.CreateView _,
+                    Change.UndropTable _,
+                    Change.RenameRelation _,
+                    Change.SetPrimaryKey _,
+                    Change.SetExtension _,
+                    Change.CreateObject _,
+                    Change.ReplaceObject _,
+                    Change.DropObject _,
+                    Change.DropNotNull _,
+                    Change.AccessChange _,
+                    Change.FileChange _,
+                    Change.Bookkeeping _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> false;
         };
     }
 

@@ -2,8 +2,10 @@ package io.nyala.coordinator.session;
 
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -39,19 +41,36 @@ final class UnboundViews {
     }
 
     private static boolean isRename(Change change) {
-        return change instanceof Change.RenameRelation
-                || change instanceof Change.RenameColumn
-                || change instanceof Change.RenameSchema;
+        return switch (change) {
+            case Change.RenameRelation _, Change.RenameColumn _, Change.RenameSchema _ -> true;
+            case Change.CreateSchema _,
+                    Change.DropSchema _,
+                    Change.CreateTable _,
+                    Change.CreateView _,
+                    Change.DropRelation _,
+                    Change.UndropTable _,
+                    Change.SetPrimaryKey _,
+                    Change.SetExtension _,
+                    Change.CreateObject _,
+                    Change.ReplaceObject _,
+                    Change.DropObject _,
+                    Change.AddColumn _,
+                    Change.DropColumn _,
+                    Change.AlterColumnType _,
+                    Change.DropNotNull _,
+                    Change.AccessChange _,
+                    Change.FileChange _,
+                    Change.Bookkeeping _,
+                    Change.FingerprintedRequest _,
+                    Operation _ -> false;
+        };
     }
 
     private static boolean renamesDependency(MetadataSnapshot snapshot, Change change, ViewMetadata view) {
-        return view.getDefinition().dependencies().stream()
-                .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
-                .anyMatch(relation -> switch (change) {
-                    case Change.RenameRelation rename -> rename.relationId() == relation.getId();
-                    case Change.RenameColumn rename -> rename.tableId() == relation.getId();
-                    case Change.RenameSchema rename -> rename.schemaId() == relation.getSchemaId();
-                    default -> false;
-                });
+        return isRename(change)
+                && view.getDefinition().dependencies().stream()
+                        .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
+                        .anyMatch(relation -> ChangeTargets.getObjectId(change)
+                                == (change instanceof Change.RenameSchema ? relation.getSchemaId() : relation.getId()));
     }
 }

@@ -110,11 +110,12 @@ final class WriteBarrier {
                 && insert.source().body() instanceof Query.ValuesList;
     }
 
-    /** COPY reads nothing, CALL must work while witnesses are lost, and the statement that EXECUTE names passes the barrier itself. */
+    /** CALL must work while witnesses are lost, and the statement that EXECUTE names passes the barrier itself. */
     private static boolean isPermanentWrite(Statement statement, Session session) {
         return switch (statement) {
             case Statement.Explain explain -> explain.isAnalyze() && isPermanentWrite(explain.statement(), session);
             case Statement.Insert insert -> hasPermanentRelation(List.of(insert.table()), session);
+            case Statement.CopyFrom copy -> hasPermanentRelation(List.of(copy.table()), session);
             case Statement.ModifyRows modify ->
                 hasPermanentRelation(List.of(modify.target().name()), session);
             case Statement.CreateIndex create -> hasPermanentRelation(List.of(create.table()), session);
@@ -149,8 +150,7 @@ final class WriteBarrier {
                     Statement.GrantRoles _,
                     Statement.GrantPrivileges _,
                     Statement.AlterDefaultPrivileges _ -> true;
-            case Statement.CopyFrom _,
-                    Statement.CallProcedure _,
+            case Statement.CallProcedure _,
                     Statement.Execute _,
                     Statement.Select _,
                     Statement.CopyTo _,

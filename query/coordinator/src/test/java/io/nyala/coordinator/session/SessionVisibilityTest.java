@@ -148,6 +148,7 @@ class SessionVisibilityTest {
                 "DROP FUNCTION IF EXISTS f",
                 "CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE sql RETURN 1",
                 "REFRESH TABLE t",
+                "COPY t FROM STDIN",
                 "VACUUM FULL t"
             })
     void writePassesTheBarrierBeforeItsSnapshot(String sql) {

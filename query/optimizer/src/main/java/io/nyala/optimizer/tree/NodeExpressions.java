@@ -48,7 +48,20 @@ public final class NodeExpressions {
             case Values values -> flattenRows(values.rows());
             case Expand expand -> flattenRows(expand.projections());
             case Unnest unnest -> flattenRows(mapList(unnest.calls(), SetCall::arguments));
-            default -> List.of();
+            case PlanNode.Aggregate _,
+                    PlanNode.Window _,
+                    PlanNode.RankFilter _,
+                    PlanNode.SecurityBarrier _,
+                    PlanNode.Sort _,
+                    PlanNode.TopN _,
+                    PlanNode.Limit _,
+                    PlanNode.UnionAll _,
+                    PlanNode.RecursiveUnion _,
+                    PlanNode.WorkTableScan _,
+                    PlanNode.TableWrite _,
+                    PlanNode.RemoteSource _,
+                    PlanNode.SharedScan _,
+                    PlanNode.TopGroupStep _ -> List.of();
         };
     }
 

@@ -29,7 +29,25 @@ public final class Cacheability {
             case PlanNode.Aggregate aggregate ->
                 aggregate.calls().stream().anyMatch(call -> hasObjectName(call.arguments()));
             case PlanNode.Window window -> window.calls().stream().anyMatch(call -> hasObjectName(call.arguments()));
-            default -> NodeExpressions.containsExpression(node, Cacheability::hasHiddenInput);
+            case PlanNode.TableScan _,
+                    PlanNode.Values _,
+                    PlanNode.Filter _,
+                    PlanNode.Project _,
+                    PlanNode.Unnest _,
+                    PlanNode.Expand _,
+                    PlanNode.Join _,
+                    PlanNode.DependentJoin _,
+                    PlanNode.RankFilter _,
+                    PlanNode.SecurityBarrier _,
+                    PlanNode.Sort _,
+                    PlanNode.TopN _,
+                    PlanNode.Limit _,
+                    PlanNode.UnionAll _,
+                    PlanNode.RecursiveUnion _,
+                    PlanNode.WorkTableScan _,
+                    PlanNode.RemoteSource _,
+                    PlanNode.SharedScan _,
+                    PlanNode.TopGroupStep _ -> NodeExpressions.containsExpression(node, Cacheability::hasHiddenInput);
         });
     }
 

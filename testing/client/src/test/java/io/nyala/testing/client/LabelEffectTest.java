@@ -50,6 +50,10 @@ class LabelEffectTest extends ClientTestBase {
             ALTER TABLE t ADD bonus int | ALTER TABLE t DROP bonus
             ALTER TABLE t ALTER n DROP NOT NULL | DROP TABLE t; CREATE TABLE t (n int NOT NULL)
             ALTER TABLE t RENAME salary TO pay | ALTER TABLE t RENAME pay TO salary
+            ALTER TABLE t ADD PRIMARY KEY (n) | ALTER TABLE t DROP CONSTRAINT t_pkey
+            ALTER TABLE t DROP CONSTRAINT IF EXISTS t_pkey | ALTER TABLE t ADD PRIMARY KEY (n)
+            DROP TABLE u; CREATE TABLE u (n int PRIMARY KEY) | ALTER TABLE u DROP CONSTRAINT u_pkey
+            DROP TABLE u; CREATE TABLE u (n int NOT NULL) | ALTER TABLE u ADD PRIMARY KEY (n)
             COMMENT ON TABLE t IS 'loading' | COMMENT ON TABLE t IS 'ready'
             COMMENT ON ROLE @ IS 'loading' | COMMENT ON ROLE @ IS 'ready'
             CREATE OR REPLACE VIEW v AS SELECT n FROM t WHERE false | CREATE OR REPLACE VIEW v AS SELECT n FROM t
@@ -84,6 +88,9 @@ class LabelEffectTest extends ClientTestBase {
             ALTER ROLE @ PASSWORD 'first password' | ALTER ROLE @ LOGIN
             ALTER TABLE t DROP COLUMN IF EXISTS salary | ALTER TABLE t ADD bonus int
             TRUNCATE t | INSERT INTO t VALUES (2); ALTER TABLE t ADD bonus int
+            ALTER TABLE t DROP CONSTRAINT IF EXISTS t_pkey; ALTER TABLE t ADD PRIMARY KEY (n) | ALTER TABLE t ADD bonus int
+            ALTER TABLE u DROP IF EXISTS id; ALTER TABLE u ADD id int; ALTER TABLE u ADD PRIMARY KEY (id) | ALTER TABLE u ADD bonus int
+            DROP TABLE u; CREATE TABLE u (n int PRIMARY KEY) | INSERT INTO u VALUES (2)
             CREATE OR REPLACE VIEW v AS SELECT n FROM t | COMMENT ON VIEW v IS 'ready'
             ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u; GRANT SELECT ON t TO @ | GRANT INSERT ON u TO @
             ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME salary TO n; ALTER TABLE t RENAME x TO salary | ALTER TABLE t ADD bonus int

@@ -163,7 +163,14 @@ class TransactionPairTest {
         assertThat(Stream.concat(
                         internalClasses.stream(),
                         Arrays.stream(TransactionKind.values()).map(kind -> kind.changeClass)))
-                .containsOnly(Change.Request.class.getPermittedSubclasses());
+                .hasSameElementsAs(streamChangeClasses(Change.Request.class).toList());
+    }
+
+    /** Returns the kinds of change in group. Both kinds of Deletion count as one, since a setting chooses between them. */
+    private static Stream<Class<?>> streamChangeClasses(Class<?> group) {
+        return group.isSealed() && group != Change.Deletion.class
+                ? Arrays.stream(group.getPermittedSubclasses()).flatMap(TransactionPairTest::streamChangeClasses)
+                : Stream.of(group);
     }
 
     @ParameterizedTest

@@ -50,6 +50,20 @@ class SourceLayoutTest {
             "vector",
             "common");
 
+    /** The methods whose switch on a statement or change has a default, and why that is right for any new kind. */
+    private static final Map<String, String> SAFE_DEFAULTS = Map.ofEntries(
+            Map.entry("BinaryWriter.writeRecord", "throws"),
+            Map.entry("BulkCommits.limitBounds", "keeps the bounds"),
+            Map.entry("BulkCommits.removeBounds", "keeps the bounds"),
+            Map.entry("ChangeSizes.estimateBytes", "measures the encoding"),
+            Map.entry("ContentDigest.computeRowDigest", "reproduces the digest of earlier releases"),
+            Map.entry("DefinitionChecks.addChange", "verifies the whole definition"),
+            Map.entry("ExternalTargets.checkChange", "refuses the change"),
+            Map.entry("MetadataEditor.applyChange", "calls an exhaustive switch"),
+            Map.entry("RoleParser.parseAlterRole", "throws"),
+            Map.entry("SketchStore.recordChange", "affects only estimates"),
+            Map.entry("StatementAudit.writesRows", "audits the statement"));
+
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("io.nyala");
@@ -89,19 +103,17 @@ class SourceLayoutTest {
                 .check(CLASSES);
     }
 
-    /** These decide a guarantee for each kind of statement or change, so a new kind must not compile until it is classified. */
+    /** A new kind of statement or change must not compile until each switch that decides a guarantee has classified it. */
     @Test
-    void switchesThatDecideAGuaranteeHaveNoDefault() throws IOException {
-        for (String name : List.of(
-                "session/WriteBarrier",
-                "session/StatementRetry",
-                "label/WriteStatement",
-                "transaction/CommitClients",
-                "conflict/RemovalChecks",
-                "change/ChangeTargets")) {
-            Path file = HOME.resolve("query/coordinator/src/main/java/io/nyala/coordinator/" + name + ".java");
-            assertThat(Files.readAllLines(file)).as(name).noneMatch(line -> line.contains("default ->"));
-        }
+    void switchesThatDecideAGuaranteeHaveNoDefault() {
+        assertThat(SwitchDefaults.findMethods(CLASSES, "io/nyala/(metadata/(Change|Operation)|parser/ast/Statement)"))
+                .containsExactlyInAnyOrderElementsOf(SAFE_DEFAULTS.keySet());
+        assertThat(SwitchDefaults.findMethods(CLASSES, "io/nyala/plan/PlanNode"))
+                .isNotEmpty()
+                .doesNotContain(
+                        "NodeExpressions.getExpressions",
+                        "ExpressionRewrites.rewriteExpressions",
+                        "Cacheability.isRepeatable");
     }
 
     @Test

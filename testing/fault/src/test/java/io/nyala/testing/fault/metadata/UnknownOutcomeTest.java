@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
+import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Writes that begin after a commit has ended with 40003, while the fault lasts. */
 @Timeout(240)
@@ -30,7 +33,9 @@ class UnknownOutcomeTest {
                 Connection earlierTransaction = cluster.openConnection(0)) {
             LocalCluster.executeSql(
                     connection, "CREATE TABLE loads (id int); CREATE TEMP VIEW scratch AS SELECT 1 AS id");
+            LocalCluster.executeSql(connection, "CREATE SCHEMA tenant; CREATE TABLE events (id int)");
             LocalCluster.executeSql(connection, "BEGIN; INSERT INTO loads SELECT 1; CREATE TABLE staging (id int)");
+            LocalCluster.executeSql(connection, "CREATE TABLE tenant.events (id int)");
             LocalCluster.executeSql(earlierTransaction, BEGIN_REPEATABLE_READ + "; SELECT 1");
             cluster.freezeNodes("worker-2");
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "COMMIT"))
@@ -39,7 +44,9 @@ class UnknownOutcomeTest {
             LocalCluster.executeSql(connection, BEGIN_REPEATABLE_READ + "; SELECT 1");
 
             List<FutureTask<?>> writes = List.of(
-                    startWrite(cluster, "DELETE FROM loads"), startWrite(cluster, "DROP TABLE IF EXISTS staging"));
+                    startWrite(cluster, "DELETE FROM loads"),
+                    startWrite(cluster, "DROP TABLE IF EXISTS staging"),
+                    startWrite(cluster, "COPY events FROM STDIN"));
             Thread.sleep(SNAPSHOT_DELAY);
             cluster.resumeNodes("worker-2");
             for (FutureTask<?> write : writes) {
@@ -48,6 +55,10 @@ class UnknownOutcomeTest {
 
             assertThat(cluster.executeSql(0, "SELECT count(*), to_regclass('staging') IS NULL FROM loads"))
                     .containsExactly(List.of("0", "t"));
+            assertThat(cluster.executeSql(
+                            0, "SELECT (SELECT count(*) FROM tenant.events), count(*) FROM public.events"))
+                    .as("the row counts of the table that search_path finds, and of the one that it shadows")
+                    .containsExactly(List.of("1", "0"));
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "DELETE FROM loads"))
                     .as("a write on a snapshot from after the 40003 that lacks the commit")
                     .hasFieldOrPropertyWithValue("SQLState", "40001");
@@ -63,8 +74,15 @@ class UnknownOutcomeTest {
         return write;
     }
 
-    private static boolean tryWrite(LocalCluster cluster, String sql) throws SQLException {
-        cluster.executeSql(0, sql);
+    private static boolean tryWrite(LocalCluster cluster, String sql) throws SQLException, IOException {
+        try (Connection connection = cluster.openConnection(0)) {
+            LocalCluster.executeSql(connection, "SET search_path = tenant, public");
+            if (sql.startsWith("COPY")) {
+                connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader("1\n"));
+            } else {
+                LocalCluster.executeSql(connection, sql);
+            }
+        }
         return true;
     }
 }

@@ -51,6 +51,39 @@ class OvertakenCommitSimulationTest {
         assertThat(overtakeCommit(true, true, true, restartsLeader)).isCompleted();
     }
 
+    /** The other members of a shared commit still wait, and can commit by themselves only after a definite failure. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failedProbeAfterAFailoverGivesTheOutcomeOfTheFirstCopy(boolean isFirstCopyLogged) {
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        if (isFirstCopyLogged) {
+            for (String witnessName : List.of("worker-1", "worker-2")) {
+                cluster.network.getProcess(witnessName).pauseProcess();
+                cluster.simulator.schedule(
+                        Duration.ofSeconds(1), cluster.network.getProcess(witnessName)::resumeProcess);
+            }
+        } else {
+            delayCommits(Duration.ofSeconds(3));
+        }
+        CompletableFuture<?> commit = submitCommit("worker-0", false, false, cluster.simulator.getNanos());
+        cluster.simulator.runFor(Duration.ofMillis(500));
+        delayCommits(Duration.ZERO);
+        assertThat(commit).isNotDone();
+
+        cluster.catalog.startReplica(cluster.catalog.findLeaderName().orElseThrow());
+        cluster.simulator.runFor(MetadataService.TIMEOUT.multipliedBy(2));
+
+        assertThat(probeCount).isOne();
+        assertThat(commit.handle((_, error) ->
+                        error == null ? "committed" : NyalaException.from(error).getMessage()))
+                .isCompletedWithValue(isFirstCopyLogged ? "committed" : "the client has disconnected");
+        assertThat(cluster.getService("worker-1")
+                        .getSnapshot()
+                        .findSchema(MetadataSnapshot.FIRST_OBJECT_ID)
+                        .isPresent())
+                .isEqualTo(isFirstCopyLogged);
+    }
+
     @Test
     void sharedKeysNeedNoProbe() {
         assertThat(overtakeCommit(false, false, true, false)).isCompleted();
