@@ -40,3 +40,32 @@ condition, and a top 10 took 0.95 to 1.07 times. The highest ratios are those of
 a top 10 takes up to 13 times as long, and so does the owner's with it.
 
 **Left.** The reader's conditions [prune no filtered external table](bugs/security-470-unreadable-file-reveals-bounds.md). A view whose own condition can fail is still scanned whole. Joins above a view are not routed by bounds. A range of an integer partition key is estimated at 35% per bound.
+
+## What a reader may know
+
+Since security-712, a query of one day under a policy on another column reads all partitions. A model reviewed whether any pruning is safe there.
+
+| Source | What a role under a policy learns |
+|---|---|
+| `system.tables`, `system.partitions`, `system.files`, `SHOW PARTITIONS` | Nothing: they omit the table, or are refused |
+| `pg_class`, `pg_stat_user_tables`, the size functions | The total row count |
+| Estimates | Distinct and NULL counts of whole columns, and the range of a key of time to 32 days ([security-1440](bugs/security-1440-estimates-reveal-hidden-values.md)) |
+| A column grant | Only the values of its visible rows |
+| A granted view that selects the key of every row | The row count of each partition |
+
+**No pruning is safe without the last.** Take two tables with the same visible rows and the same totals. In the first, nearly all hidden rows are in day X, mixed with the visible ones; in the second they are in day Y.
+A query of X must evaluate the policy on all those rows in the first. If it does less work in the second, its time tells the two apart, though nothing that the role may know does.
+Coarser units do not help, since the same holds for two periods of 32 days. Padding each query to the largest partition would show that partition's size, and differ in cached data.
+
+**With it, pruning by that key is.** The role can already run `SELECT day, count(*) ... GROUP BY day` on the view. `VisibleKeys` therefore treats such a view like the column grant that already had this effect for a table without policies.
+It accepts only a list of plain columns: `DISTINCT` shows which partitions exist, but not their sizes. The keys must come from one relation, since two marginal counts do not give the joint ones.
+The policy's own condition still skips data by bounds within the selected partitions, so the time also shows how much of a day it could not skip.
+
+| Not built | Reason |
+|---|---|
+| An option of the table that declares its partitions public | New syntax and a new stored form, for what a view already expresses |
+| Pruning for the owner under `FORCE` | The owner can lift it, but `FORCE` exists for applications that connect as the owner |
+| Running the subquery of `region IN (SELECT ...)` first, where `region` is a partition key | It would be safe, since the remaining files hold no hidden row. It needs a second planning of each such statement, and is an optimization; the view restores pruning by all keys |
+
+The search for a view passes over all relations, for each partitioned table with a key that the role cannot read. That was not timed.
+`HiddenStatisticsTest.conditionSkipsPartitionsOnlyIfAViewShowsTheKeyOfEveryRow` has 3 views that permit pruning and 14 that must not. `ViewSecurityTest.onlyComparisonsReachExcludedRows` now revokes such a view before it expects no pruning.

@@ -15,6 +15,8 @@ Models found and tried all of these.
 | The ownership of a function under `REPEATABLE READ` | [security-1066](bugs/security-1066-repeatable-read-keeps-function.md) |
 | A collector that is cut off from the catalog | [operations-1067](bugs/operations-1067-cut-off-collector-delays-logs.md) |
 | `HiddenRows` ignores the query history | Closed by [security-712](bugs/security-712-run-time-reveals-bounds.md): a role's conditions no longer reach that scan, so no counter depends on other roles' bounds. `AccessPathTest.conditionsOfAReaderSkipNoQueryHistory` |
+| A plan that depends on the distinct counts of hidden rows | [security-1440](bugs/security-1440-estimates-reveal-hidden-values.md) |
+| 22012 instead of 42501 from an upsert | [security-1441](bugs/security-1441-assignment-precedes-policy.md) |
 | A token's `typ`, a denial at Bind, `CONNECTION LIMIT` | [security-718](bugs/security-718-audit-and-limit-gaps.md) |
 | An external schema that creates a table again | [security-716](bugs/security-716-schema-refresh-drops-policies.md) |
 
@@ -46,7 +48,15 @@ One worker, two OpenLDAP servers with `ldaps`, and an issuer, all on loopback. E
 
 The end of the 8 hours of tolerance was not tried. A worker reads `jwks_uri` once, so an issuer that moves it needs a restart of the workers.
 
-## Not settled
+## Removals in a mixed cluster
 
-A model tester's run with workers of 0.5 and 0.6 lost five denials of two removed workers. One ran 0.5, which hands over no records at its removal. The release of the other was not recorded, and a run with 0.6 alone lost none.
-It has not been repeated.
+A model tester's run with workers of 0.5 and 0.6 lost five denials of two removed workers. This was repeated on four workers, with five denials on the last one just before its removal. Each case ran once.
+
+| Upgraded to 0.6 | Denials kept |
+|---|--:|
+| Only the coordinator of the removal | 0 |
+| Only the removed worker, which logs a warning | 0 |
+| The removed worker and one other | 5 |
+
+So it is [security-711](bugs/security-711-removal-loses-audit-records.md) of release 0.5, whose fix needs the new release on both ends of the handover. No change in 0.6 can close the first two cases: a worker of 0.5 serves only the records that it has written, every 5 s,
+and exits without waiting. A removed worker cannot commit, and a collector of 0.5 skips it. A delay before the removal would keep only the records from before that delay, as stopping the worker's clients does. The docs of the audit log now say so.

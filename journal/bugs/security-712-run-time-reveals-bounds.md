@@ -17,6 +17,8 @@ The same mistake was in three more paths:
 
 **Rejected.** Pruning by every partition key, as in 0.4: a reader could bisect the names of hidden partitions. Widening a condition on a date key to 32 days would keep "the last week" cheap, but shows which of those periods have hidden rows.
 
+A later [review](../barrier-pruning.md#what-a-reader-may-know) added pruning by a key that a granted view shows in every row, which is the remedy under a policy.
+
 **The channel.** An ordinary role timed two guesses in random order, on the table of [docs/row-security.md](../../docs/row-security.md#speed). Each cell has the two medians in ms, and how often the first was slower.
 
 | Guesses | Before | After |

@@ -114,6 +114,7 @@ final class ModificationAnalyzer {
             actionTests = indexes.stream()
                     .<Expression>map(index -> new Comparison(ComparisonOperator.EQUAL, actionIndex, index))
                     .toList();
+            rows = access.checkTargetRows(rows, actionTests, target.plan().getOutputColumns());
         }
 
         Map<Column, Expression> outputs = new LinkedHashMap<>();
@@ -148,7 +149,7 @@ final class ModificationAnalyzer {
         rows = ProjectionBuilder.appendColumns(
                 DeferredPlanner.planDeferred(scope, rows, List.copyOf(outputs.values())), outputs);
 
-        rows = access.checkChanges(rows, actionTests, assignments, target.plan().getOutputColumns(), newRow);
+        rows = access.checkChanges(rows, actionTests, assignments, newRow);
         AnalyzedQuery query = scope.state().createResult(planReturning(rows, newRow));
         if (access.hasNeedlessSelectPolicies()) {
             return new ModificationAnalyzer(outerScope, table, statement, false).analyzeChanges();

@@ -90,8 +90,25 @@ final class TargetAccess {
                 policies.checkRows(rows, oldRow, isConflicting, Privilege.SELECT, RowCheck.CONFLICTING_ROW), List.of());
     }
 
+    /** Returns rows with a check that fails at one that MERGE or ON CONFLICT may not change, before its assignments are evaluated. */
+    PlanNode checkTargetRows(PlanNode rows, List<Expression> actionTests, List<Column> oldRow) {
+        PlanNode result = rows;
+        for (int index = 0; index < actionTests.size(); index++) {
+            Privilege command = getPrivilege(statement.actions().get(index));
+            if (command == Privilege.UPDATE || command == Privilege.DELETE) {
+                result = policies.checkRows(
+                        result,
+                        oldRow,
+                        actionTests.get(index),
+                        command,
+                        statement.upsert() == null ? RowCheck.TARGET_ROW : RowCheck.CONFLICTING_ROW);
+            }
+        }
+        return result;
+    }
+
     /**
-     * Checks the privileges on the assigned columns, and returns rows with the checks of the policies.
+     * Checks the privileges on the assigned columns, and returns rows with the policies' checks of the new rows.
      *
      * @param actionTests for each action, whether it applies to a row
      * @param assignments for each action, its values by column id
@@ -100,7 +117,6 @@ final class TargetAccess {
             PlanNode rows,
             List<Expression> actionTests,
             List<Map<Integer, Expression>> assignments,
-            List<Column> oldRow,
             List<Column> newRow) {
         trackReads(newRow);
         PlanNode result = rows;
@@ -110,14 +126,6 @@ final class TargetAccess {
             // ON CONFLICT inserts whole rows, of which InsertAnalyzer has checked the supplied columns.
             if (statement.upsert() == null || command != Privilege.INSERT) {
                 privileges.checkPrivilege(command, assignments.get(index).keySet());
-            }
-            if (statement.isMerge() && (command == Privilege.UPDATE || command == Privilege.DELETE)) {
-                result = policies.checkRows(
-                        result,
-                        oldRow,
-                        isApplied,
-                        command,
-                        statement.upsert() == null ? RowCheck.TARGET_ROW : RowCheck.CONFLICTING_ROW);
             }
             if (command == Privilege.UPDATE || command == Privilege.INSERT) {
                 result = policies.checkRows(result, newRow, isApplied, command, RowCheck.NEW_ROW);

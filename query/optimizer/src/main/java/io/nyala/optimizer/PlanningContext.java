@@ -5,6 +5,7 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.plan.ColumnAllocator;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * The inputs of planning other than the plan.
@@ -14,6 +15,7 @@ import java.util.Set;
  * @param workerCount the number of live workers
  * @param nodeMemoryBytes the memory that one query may use on one node
  * @param disabledRules empty by default; EnumSet.allOf gives the reference plan of differential tests
+ * @param guessableColumnFinder returns for a table id the columns whose statistics would show whether a written value repeats a hidden one
  */
 public record PlanningContext(
         MetadataSnapshot snapshot,
@@ -23,7 +25,8 @@ public record PlanningContext(
         long nodeMemoryBytes,
 
         Set<OptionalRule> disabledRules,
-        DerivedData derivedData) {
+        DerivedData derivedData,
+        IntFunction<Set<Integer>> guessableColumnFinder) {
     public PlanningContext(
             MetadataSnapshot snapshot,
             EvaluationContext evaluationContext,
@@ -38,19 +41,34 @@ public record PlanningContext(
                 workerCount,
                 nodeMemoryBytes,
                 disabledRules,
-                DerivedData.NONE);
+                DerivedData.NONE,
+                _ -> Set.of());
     }
 
     public PlanningContext withAllocator(ColumnAllocator allocator) {
         return new PlanningContext(
-                snapshot, evaluationContext, allocator, workerCount, nodeMemoryBytes, disabledRules, derivedData);
+                snapshot,
+                evaluationContext,
+                allocator,
+                workerCount,
+                nodeMemoryBytes,
+                disabledRules,
+                derivedData,
+                guessableColumnFinder);
     }
 
     public PlanningContext withoutRule(OptionalRule rule) {
         Set<OptionalRule> rules = EnumSet.of(rule);
         rules.addAll(disabledRules);
         return new PlanningContext(
-                snapshot, evaluationContext, columnAllocator, workerCount, nodeMemoryBytes, rules, derivedData);
+                snapshot,
+                evaluationContext,
+                columnAllocator,
+                workerCount,
+                nodeMemoryBytes,
+                rules,
+                derivedData,
+                guessableColumnFinder);
     }
 
     public PlanningContext withoutRollups() {
@@ -63,7 +81,8 @@ public record PlanningContext(
                         workerCount,
                         nodeMemoryBytes,
                         disabledRules,
-                        derivedData.withoutRollups());
+                        derivedData.withoutRollups(),
+                        guessableColumnFinder);
     }
 
     /** Whether to apply a valid rewrite for which the estimates say isBeneficial. */

@@ -125,7 +125,8 @@ class RollupProposalTest {
                         4,
                         base.nodeMemoryBytes(),
                         Set.of(),
-                        derivedData));
+                        derivedData,
+                        _ -> Set.of()));
         return proposals;
     }
 }

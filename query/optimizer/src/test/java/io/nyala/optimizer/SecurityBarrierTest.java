@@ -136,7 +136,14 @@ class SecurityBarrierTest {
                 addBarriers(query, BarrierPruning.DEFERRED, true),
                 query.getResultColumns(),
                 new PlanningContext(
-                        context.snapshot(), context.evaluationContext(), allocator, 4, 1L << 30, Set.of(), indexes));
+                        context.snapshot(),
+                        context.evaluationContext(),
+                        allocator,
+                        4,
+                        1L << 30,
+                        Set.of(),
+                        indexes,
+                        _ -> Set.of()));
         return isAsked.get();
     }
 

@@ -4,13 +4,10 @@ import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.access.Privilege;
-import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.VisibleKey;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,17 +23,8 @@ public final class ViewBarriers {
                 view,
                 viewName,
                 choosePruning(view, errors),
-                VisibleKey.findKeys(view, key -> isReadable(key, scope)),
+                VisibleKeys.findKeys(view, scope),
                 PlanTraversal.containsNode(view, errors::canFailOnRow));
-    }
-
-    private static boolean isReadable(VisibleKey key, Scope scope) {
-        MetadataSnapshot snapshot = scope.state().getContext().snapshot();
-        int userId = scope.state().getUserId();
-        return snapshot.findTable((int) key.tableId())
-                .filter(table -> snapshot.hasPrivilege(userId, table.getSchemaId(), Privilege.USAGE)
-                        && ColumnGrant.canReadAllValues(snapshot, userId, table, List.of(key.columnId())))
-                .isPresent();
     }
 
     /**

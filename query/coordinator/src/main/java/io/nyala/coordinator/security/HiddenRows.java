@@ -11,6 +11,8 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +42,28 @@ public final class HiddenRows {
                 || ColumnGrant.listGrants(table).stream()
                         .anyMatch(entry -> columnIds.contains(entry.columnId())
                                 && permitsOnlyWrites(snapshot, table, entry.grant(), List.of(entry.columnId())));
+    }
+
+    /**
+     * Returns the columns of tableId that roleId cannot read in all rows, if the session can write to that table.
+     *
+     * @param loginRoleId has the privileges of every role that the session can set
+     */
+    public static Set<Integer> findGuessableColumnIds(
+            MetadataSnapshot snapshot, int loginRoleId, int roleId, int tableId) {
+        return snapshot.findTable(tableId).stream()
+                .filter(table -> !ColumnGrant.canReadAllValues(
+                                snapshot,
+                                roleId,
+                                table,
+                                table.getColumns().stream().map(Column::id).toList())
+                        && Stream.of(Privilege.INSERT, Privilege.UPDATE)
+                                .anyMatch(privilege ->
+                                        ColumnGrant.hasAnyColumnPrivilege(snapshot, loginRoleId, table, privilege)))
+                .flatMap(table -> table.getColumns().stream()
+                        .map(Column::id)
+                        .filter(id -> !ColumnGrant.canReadAllValues(snapshot, roleId, table, List.of(id))))
+                .collect(Collectors.toSet());
     }
 
     private static Stream<Grant> streamGrants(MetadataSnapshot snapshot, Relation relation) {

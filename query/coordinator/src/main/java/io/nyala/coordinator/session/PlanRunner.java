@@ -30,6 +30,7 @@ import io.nyala.optimizer.adaptive.SampleRunner;
 import io.nyala.optimizer.estimate.Corrections;
 import io.nyala.optimizer.estimate.NarrowedRows;
 import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.partition.VisibleStatistics;
 import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
@@ -55,6 +56,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -130,7 +132,15 @@ public final class PlanRunner implements SourceQuery.Runner {
                         1, services.membership().getView().getAvailableWorkers().size()),
                 services.queryMemoryBytes(),
                 session.getSettings().getDisabledRules(),
-                derivedData.openSnapshot(planScope.getSnapshot(), session.getSettings()));
+                derivedData.openSnapshot(planScope.getSnapshot(), session.getSettings()),
+                createGuessableColumnFinder(planScope));
+    }
+
+    private IntFunction<Set<Integer>> createGuessableColumnFinder(SnapshotScope planScope) {
+        MetadataSnapshot snapshot = planScope.getSnapshot();
+        int loginRoleId = session.getRoleId();
+        int roleId = planScope.catalog().getRole().id();
+        return tableId -> HiddenRows.findGuessableColumnIds(snapshot, loginRoleId, roleId, tableId);
     }
 
     public DerivedDataUsage getDerivedData() {
@@ -153,14 +163,15 @@ public final class PlanRunner implements SourceQuery.Runner {
     /** Runs plan to completion. The caller closes the result. */
     public QueryResult runPlan(Plan plan, RunOptions options) {
         int barrierCount = SecurityBarriers.countBarriers(plan.analyzedRoot());
-        int rewriteCount = PolicyGuard.rewritesUnreadableValues(
-                        plan.scope().getSnapshot(),
-                        plan.scope().catalog().getRole().id(),
-                        plan.analyzedRoot())
+        int exposureCount = PolicyGuard.rewritesUnreadableValues(
+                                plan.scope().getSnapshot(),
+                                plan.scope().catalog().getRole().id(),
+                                plan.analyzedRoot())
+                        || limitsScanOfGuessableValues(plan)
                 ? 1
                 : 0;
         statement.updateInfo(
-                info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount + rewriteCount));
+                info -> info.setBarrierViewCount(info.getBarrierViewCount() + barrierCount + exposureCount));
 
         statement.recordTables(plan.scope().getSnapshot(), readTableIds);
         long fingerprint = computeFingerprint(plan.query().plan());
@@ -177,8 +188,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                             services.metadata().getSnapshot(),
                             services.membership().getView(),
                             services.fileStore())
-                    .checkScans(
-                            verified.query().scans(), () -> new PartitionPruner(createPlanningContext(plan.scope())));
+                    .checkScans(verified.query().scans(), () -> createPruner(plan));
         }
         QueryResult result = runWithRollups(verified, options);
         result.rows().setCancellationCheck(session.getCancellation()::checkNotCancelled);
@@ -327,10 +337,13 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
         TrackedQuery query = statement.getTrackedQuery();
-        // The session resolved its group before the fence, and may have missed a new limit.
-        new ScanLimit(ResourceGroup.resolveForRole(
-                        session.getServices().metadata().getSnapshot(), session.getRoleId()))
-                .checkBarrierEstimate(fragments, query::getInfo, files -> estimateFileBytes(files, plan.scope()));
+        ScanLimit limit = resolveScanLimit();
+        if (limit.isSet()) {
+            VisibleStatistics statistics =
+                    new VisibleStatistics(createPlanningContext(plan.scope()), plan.analyzedRoot());
+            limit.checkBarrierEstimate(
+                    fragments, query::getInfo, statistics, files -> estimateFileBytes(files, statistics, plan));
+        }
         session.getFence().discardPoll();
         session.getThrottle().releaseSlot();
         QueryRequest request = new QueryRequest(
@@ -356,14 +369,32 @@ public final class PlanRunner implements SourceQuery.Runner {
         }
     }
 
+    /** The session resolved its group before the fence, and may have missed a new limit. */
+    private ScanLimit resolveScanLimit() {
+        return new ScanLimit(
+                ResourceGroup.resolveForRole(session.getServices().metadata().getSnapshot(), session.getRoleId()));
+    }
+
+    /** The ordinary estimate of the limit divides the sizes of whole files by the statistics of all columns. */
+    private boolean limitsScanOfGuessableValues(Plan plan) {
+        IntFunction<Set<Integer>> finder = createGuessableColumnFinder(plan.scope());
+        return resolveScanLimit().isSet()
+                && plan.query().scans().stream()
+                        .anyMatch(files -> !finder.apply(files.table().getId()).isEmpty());
+    }
+
+    private PartitionPruner createPruner(Plan plan) {
+        return new PartitionPruner(createPlanningContext(plan.scope()), plan.analyzedRoot());
+    }
+
     /** A compressed size would show whether a restricted writer's value repeats a hidden one. */
-    private double estimateFileBytes(ScanFiles files, SnapshotScope scope) {
+    private double estimateFileBytes(ScanFiles files, VisibleStatistics statistics, Plan plan) {
         TableMetadata table = files.table();
-        double rowBytes = HiddenRows.hasRestrictedWriter(scope.getSnapshot(), table)
-                ? ScanLimit.estimateRowBits(table, _ -> true) / Byte.SIZE
+        double rowBytes = HiddenRows.hasRestrictedWriter(plan.scope().getSnapshot(), table)
+                ? ScanLimit.estimateRowBits(table, statistics.getStatistics(table), _ -> true) / Byte.SIZE
                 : (double) table.getStatistics().sizeBytes()
                         / (double) Math.max(1, table.getStatistics().rowCount());
-        return rowBytes * NarrowedRows.estimateRowCount(files, new PartitionPruner(createPlanningContext(scope)));
+        return rowBytes * NarrowedRows.estimateRowCount(files, createPruner(plan));
     }
 
     /** A file of an expired version is missing, not damaged. */

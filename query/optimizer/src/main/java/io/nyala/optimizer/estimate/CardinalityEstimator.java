@@ -46,7 +46,6 @@ import io.nyala.plan.PlanNode.WorkTableScan;
 import io.nyala.plan.WindowCall;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.Interval;
-import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -58,8 +57,6 @@ public final class CardinalityEstimator {
     private static final int MAX_CORRECTION_STEP_COUNT = 3;
     /** Each instance of a RankFilter passes the best rows so far, not only the best overall. */
     private static final double RANK_FILTER_EXCESS = 10;
-
-    private static final Duration HIDDEN_RANGE_STEP = Duration.ofDays(32);
 
     private final PlanningContext context;
     private final PartitionPruner pruner;
@@ -193,13 +190,7 @@ public final class CardinalityEstimator {
                         columns.estimateExpression(column.column()).restrictDomain(pruned.getFileCount()));
             }
         }
-        List<Expression> conjuncts = pruned.getRowConjuncts(scan);
-        if (conjuncts.stream().anyMatch(DeferredConditions::isDeferred)) {
-            conjuncts = Plans.mapList(conjuncts, DeferredConditions::unwrapCondition);
-            for (ScanColumn column : scan.columns()) {
-                columns.putEstimate(column.column(), hideRange(column, columns.estimateExpression(column.column())));
-            }
-        }
+        List<Expression> conjuncts = Plans.mapList(pruned.getRowConjuncts(scan), DeferredConditions::unwrapCondition);
         double selectivity = FilterSelectivity.applyScanConjuncts(conjuncts, columns, (double) pruned.getRowCount());
         double fileRowCount = (double) files.getRowCount();
         double rowCount =
@@ -211,7 +202,7 @@ public final class CardinalityEstimator {
     }
 
     private void addTableEstimates(TableScan scan, ColumnSource source, ColumnEstimates columns) {
-        TableStatistics statistics = pruner.pruneScan(scan).getTable().getStatistics();
+        TableStatistics statistics = pruner.getStatistics(scan);
         for (ScanColumn column : scan.columns()) {
             ColumnEstimate estimate = ColumnEstimate.fromStatistics(
                     column.column().type(),
@@ -220,19 +211,6 @@ public final class CardinalityEstimator {
                     (double) statistics.rowCount());
             columns.putEstimate(column.column(), estimate);
         }
-    }
-
-    /** The extremes may be those of hidden rows. A partition key of time keeps rounded ones, or recent days would seem a third of the table. */
-    static ColumnEstimate hideRange(ScanColumn column, ColumnEstimate estimate) {
-        double step = column.partitionKeyIndex() < 0
-                ? Double.NaN
-                : switch (column.column().type().kind()) {
-                    case DATE -> (double) HIDDEN_RANGE_STEP.toDays();
-                    case TIMESTAMP, TIMESTAMPTZ -> HIDDEN_RANGE_STEP.toSeconds() * 1e6;
-                    default -> Double.NaN;
-                };
-        return estimate.withRange(
-                Math.floor(estimate.minimum() / step) * step, Math.floor(estimate.maximum() / step + 1) * step);
     }
 
     private double estimateUnary(Unary node, ColumnEstimates columns) {

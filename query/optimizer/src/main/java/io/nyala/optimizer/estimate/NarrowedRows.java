@@ -87,15 +87,13 @@ public final class NarrowedRows {
             column = scanColumn.column();
             isClustered = pruner.isClusteringKey(scan, scanColumn);
             ColumnStatistics statistics =
-                    candidates.getTable().getStatistics().columnsById().get(scanColumn.tableColumnId());
+                    pruner.getStatistics(scan).columnsById().get(scanColumn.tableColumnId());
             distinctCount = Math.min(
                     scanColumn.partitionKeyIndex() >= 0 ? fileCount : rowCount,
                     statistics == null || statistics.distinctCount() == 0
                             ? rowCount
                             : (double) statistics.distinctCount());
-            estimate = CardinalityEstimator.hideRange(
-                    scanColumn,
-                    ColumnEstimate.fromStatistics(column.type(), statistics, new ColumnSource(rowCount), rowCount));
+            estimate = ColumnEstimate.fromStatistics(column.type(), statistics, new ColumnSource(rowCount), rowCount);
         }
 
         double estimateCondition(Expression condition) {

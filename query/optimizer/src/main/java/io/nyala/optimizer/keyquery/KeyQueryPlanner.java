@@ -246,7 +246,7 @@ public final class KeyQueryPlanner {
         double rowBytes = 0;
         for (ScanColumn column : scan.columns()) {
             ColumnStatistics statistics =
-                    files.getTable().getStatistics().columnsById().get(column.tableColumnId());
+                    state.pruner().getStatistics(scan).columnsById().get(column.tableColumnId());
             boolean hasFewValues = column.column().type().kind().isCharacter()
                     && statistics != null
                     && statistics.distinctCount() > 0
@@ -336,7 +336,7 @@ public final class KeyQueryPlanner {
         }
         PrunedScan files = state.pruner().pruneScan(scan);
         ColumnStatistics statistics =
-                files.getTable().getStatistics().columnsById().get(column.tableColumnId());
+                state.pruner().getStatistics(scan).columnsById().get(column.tableColumnId());
         if (statistics == null
                 || !column.fieldPath().isEmpty()
                 || !(statistics.minimum() instanceof Long minimum)

@@ -46,10 +46,12 @@ public final class IndexPruner {
     private static final int MAX_LISTED_FILE_COUNT = 256;
 
     private final PlanningContext context;
+    private final VisibleStatistics statistics;
     private final Map<List<Object>, Map<Manifest, Candidates>> candidatesByLookup = new HashMap<>();
     private final Set<Integer> disabledTableIds = new HashSet<>();
 
-    IndexPruner(PlanningContext context) {
+    IndexPruner(PlanningContext context, VisibleStatistics statistics) {
+        this.statistics = statistics;
         this.context = context;
     }
 
@@ -75,7 +77,7 @@ public final class IndexPruner {
         if (index == null) {
             return null;
         }
-        boolean isSelective = isSelective(files.getTable().getStatistics(), column.tableColumnId(), keyCount);
+        boolean isSelective = isSelective(statistics.getStatistics(files.getTable()), column.tableColumnId(), keyCount);
         return context.acceptsRewrite(isSelective && files.getRowCount() >= MIN_ROW_COUNT) ? index : null;
     }
 
@@ -185,7 +187,7 @@ public final class IndexPruner {
         List<List<KeyLookup>> lookups =
                 new ArrayList<>(KeyLookup.findLookups(scan.filter(), columns, TableIndex.MAX_KEY_COUNT));
         lookups.sort(Comparator.comparingDouble(alternatives -> estimateSelectivity(
-                partitions.getTable().getStatistics(),
+                statistics.getStatistics(partitions.getTable()),
                 scan.columns().get(alternatives.getFirst().columnIndex()).tableColumnId(),
                 alternatives.getFirst().keys().size())));
         for (List<KeyLookup> alternatives : lookups) {

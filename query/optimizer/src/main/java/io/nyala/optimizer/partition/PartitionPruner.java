@@ -18,11 +18,13 @@ import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
+import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SortKey;
@@ -56,6 +58,7 @@ public final class PartitionPruner {
     private record OrderedFile(ScanFile file, @Nullable Object bound) {}
 
     private final PlanningContext context;
+    private final VisibleStatistics statistics;
     private final IndexPruner indexes;
     private final Map<Long, TableMetadata> tablesById = new HashMap<>();
     private final Map<CacheKey, PrunedScan> partitionsByKeyConjuncts = new HashMap<>();
@@ -65,9 +68,16 @@ public final class PartitionPruner {
     private final Map<Column, SortKey> preferredOrders = new HashMap<>();
     private final Set<Integer> unorderedTableIds = new HashSet<>();
 
-    public PartitionPruner(PlanningContext context) {
+    /** @param root the analyzer's plan */
+    public PartitionPruner(PlanningContext context, PlanNode root) {
         this.context = context;
-        indexes = new IndexPruner(context);
+        statistics = new VisibleStatistics(context, root);
+        indexes = new IndexPruner(context, statistics);
+    }
+
+    /** Every estimate takes the statistics of columns from here. */
+    public TableStatistics getStatistics(TableScan scan) {
+        return statistics.getStatistics(getTable(scan));
     }
 
     public IndexPruner getIndexes() {

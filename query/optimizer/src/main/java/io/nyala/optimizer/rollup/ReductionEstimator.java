@@ -77,8 +77,7 @@ record ReductionEstimator(FactPath path, PlanningState state) {
 
     /** Estimates the rows of the second table that a row of the first one joins, before any condition. */
     double estimateJoinFanout(JoinedScan joined) {
-        TableStatistics table =
-                state.pruner().pruneScan(joined.scan()).getTable().getStatistics();
+        TableStatistics table = state.pruner().getStatistics(joined.scan());
         double keyCount = 1;
         for (ScanColumn column : joined.scan().columns()) {
             ColumnStatistics statistics = table.columnsById().get(column.tableColumnId());
@@ -132,7 +131,7 @@ record ReductionEstimator(FactPath path, PlanningState state) {
      * @param scan the query's scan of the table of source
      */
     private double estimateGroupCount(List<Expression> keys, TableScan source, TableScan scan, double rowCount) {
-        TableStatistics table = state.pruner().pruneScan(scan).getTable().getStatistics();
+        TableStatistics table = state.pruner().getStatistics(scan);
         List<ScanColumn> columns = Plans.filterList(source.columns(), SystemColumns::isStored);
         List<Column> outputs = Plans.mapList(columns, ScanColumn::column);
         Set<Column> storedColumns = Set.copyOf(outputs);

@@ -17,7 +17,7 @@ record ValueSet(double valueCount, double range) {
     static ValueSet estimateSet(FactPath path, PlanningState state, Expression value, double groupRowCount) {
         TableScan scan =
                 RollupDefinitions.usesJoinedTable(value) ? path.listScans().getLast() : path.scan;
-        TableStatistics table = state.pruner().pruneScan(scan).getTable().getStatistics();
+        TableStatistics table = state.pruner().getStatistics(scan);
         ColumnStatistics column = scan.columns().stream()
                 .filter(source -> path.inlineExpression(source.column()).equals(value))
                 .findFirst()

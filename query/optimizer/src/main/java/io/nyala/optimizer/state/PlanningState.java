@@ -30,7 +30,7 @@ public record PlanningState(
         boolean hasRecursion) {
     public static PlanningState createState(PlanningContext context, PlanNode root, Corrections corrections) {
         SharedPlans sharedPlans = new SharedPlans();
-        PartitionPruner pruner = new PartitionPruner(context);
+        PartitionPruner pruner = new PartitionPruner(context, root);
         CostModel costModel = new CostModel(context);
         CardinalityEstimator estimator = new CardinalityEstimator(context, pruner, sharedPlans, costModel, corrections);
         return new PlanningState(

@@ -9,6 +9,7 @@ import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.partition.VisibleStatistics;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.proto.QueryInfo;
@@ -18,6 +19,7 @@ import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -37,6 +39,7 @@ public record ScanLimit(ResourceGroup group) {
                     statement.get(),
                     estimateScannedBytes(
                             query,
+                            TableMetadata::getStatistics,
                             files -> files.files().stream()
                                     .mapToDouble(ScanFile::sizeBytes)
                                     .sum()),
@@ -49,15 +52,18 @@ public record ScanLimit(ResourceGroup group) {
     }
 
     /**
-     * Replaces the other checks for a statement with a security barrier, whose outcome must not show what its conditions skip.
+     * If the limit is set, replaces the other checks for a statement with a security barrier, whose outcome must not show what its conditions skip.
      *
      * @param sizeEstimator returns the total size of the files that a scan reads
      */
     public void checkBarrierEstimate(
-            PlannedQuery query, Supplier<QueryInfo> statement, ToDoubleFunction<ScanFiles> sizeEstimator) {
-        if (isSet()
-                && statement.get().getBarrierViewCount() > 0
-                && estimateScannedBytes(query, sizeEstimator) > group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
+            PlannedQuery query,
+            Supplier<QueryInfo> statement,
+            VisibleStatistics statistics,
+            ToDoubleFunction<ScanFiles> sizeEstimator) {
+        if (statement.get().getBarrierViewCount() > 0
+                && estimateScannedBytes(query, statistics::getStatistics, sizeEstimator)
+                        > group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
             throw new NyalaException(
                             SqlState.CONFIGURATION_LIMIT_EXCEEDED,
                             "the query's scans may exceed " + group.describeLimit(GroupOption.MAX_SCANNED_BYTES))
@@ -66,7 +72,7 @@ public record ScanLimit(ResourceGroup group) {
         }
     }
 
-    private boolean isSet() {
+    public boolean isSet() {
         return group.findValue(GroupOption.MAX_SCANNED_BYTES).isPresent();
     }
 
@@ -84,32 +90,38 @@ public record ScanLimit(ResourceGroup group) {
         }
     }
 
-    private static long estimateScannedBytes(PlannedQuery query, ToDoubleFunction<ScanFiles> sizeEstimator) {
+    private static long estimateScannedBytes(
+            PlannedQuery query,
+            Function<TableMetadata, TableStatistics> statisticsFinder,
+            ToDoubleFunction<ScanFiles> sizeEstimator) {
         return (long) query.plan().fragments().stream()
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
                 .mapToDouble(scan -> {
                     ScanFiles files = query.scans().get(scan.scanId());
                     return scan.getReadRowShare()
-                            * estimateColumnShare(files.getPlannedColumns(scan), files.table())
+                            * estimateColumnShare(
+                                    files.getPlannedColumns(scan), files.table(), statisticsFinder.apply(files.table()))
                             * sizeEstimator.applyAsDouble(files);
                 })
                 .sum();
     }
 
     /** The catalog has the sizes of files but not of columns, so a file is divided by the estimated widths of its columns. */
-    private static double estimateColumnShare(List<PlanNode.ScanColumn> columns, TableMetadata table) {
+    private static double estimateColumnShare(
+            List<PlanNode.ScanColumn> columns, TableMetadata table, TableStatistics statistics) {
         Set<Integer> scannedIds =
                 columns.stream().map(PlanNode.ScanColumn::tableColumnId).collect(Collectors.toSet());
-        double scannedBits = estimateRowBits(table, column -> scannedIds.contains(column.id()));
-        return scannedBits == 0 ? 0 : scannedBits / estimateRowBits(table, _ -> true);
+        double scannedBits = estimateRowBits(table, statistics, column -> scannedIds.contains(column.id()));
+        return scannedBits == 0 ? 0 : scannedBits / estimateRowBits(table, statistics, _ -> true);
     }
 
     /** Returns the stored width of the selected columns of table, from their statistics alone. */
-    public static double estimateRowBits(TableMetadata table, Predicate<Column> isSelected) {
+    public static double estimateRowBits(
+            TableMetadata table, TableStatistics statistics, Predicate<Column> isSelected) {
         return table.getColumns().stream()
                 .filter(column ->
                         isSelected.test(column) && !table.getPartitionKey().contains(column))
-                .mapToDouble(column -> estimateValueBits(column, table.getStatistics()))
+                .mapToDouble(column -> estimateValueBits(column, statistics))
                 .sum();
     }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Policies and column grants on the paths that PostgreSQL lacks. The files in logic/access compare the others with it. */
@@ -147,6 +148,24 @@ class RowPolicyTest extends ClientTestBase {
         String sql = "SELECT sum(weight) FROM loads WHERE weight = 1 OR weight = ";
         assertThat(findMinScanLimit(sql + 7001))
                 .isEqualTo(findMinScanLimit(sql + 7000))
+                .isBetween(2, 65535);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ENABLE, code", "DISABLE, id"})
+    void scanEstimateDoesNotConfirmTheGuessOfAWriter(String rowSecurity, String columnName) throws SQLException {
+        execute("CREATE RESOURCE GROUP %1$s; ALTER ROLE %1$s RESOURCE GROUP %1$s".formatted(readerName));
+        for (String name : List.of("hit", "miss")) {
+            execute("CREATE TABLE %s AS SELECT n AS id, md5('hit') AS code FROM generate_series(1, 999) n"
+                    .formatted(name));
+            execute("GRANT SELECT (%s), INSERT ON %s TO PUBLIC".formatted(columnName, name));
+            execute("CREATE POLICY own ON %s USING (id < 1)".formatted(name));
+            execute("ALTER TABLE %s %s ROW LEVEL SECURITY".formatted(name, rowSecurity));
+            query(reader, "INSERT INTO %1$s VALUES (0, md5('%1$s'))".formatted(name));
+        }
+        String sql = "SELECT count(DISTINCT " + columnName + ") FROM %s";
+        assertThat(findMinScanLimit(sql.formatted("hit")))
+                .isEqualTo(findMinScanLimit(sql.formatted("miss")))
                 .isBetween(2, 65535);
     }
 

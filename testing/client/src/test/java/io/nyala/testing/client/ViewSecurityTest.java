@@ -113,6 +113,7 @@ class ViewSecurityTest extends ClientTestBase {
         assertThat(explainScan(sql.formatted("projected")))
                 .contains("part IN", "id < 5")
                 .doesNotContain("long");
+        execute("REVOKE SELECT ON projected FROM " + readerName); // It shows the partition key of every row.
         assertThat(explainScan(sql.formatted("joined"))).doesNotContain("part IN", "id < 5", "long");
         grantPartitionKey();
         assertThat(explainScan(sql.formatted("joined"))).contains("part IN").doesNotContain("id < 5", "long");
