@@ -8,8 +8,8 @@
 
 **Fix.** A former name precedes the field's current one, since a file with both was written before the rename. Taking the mapping's own order failed: Iceberg's Java library writes the names from a hash set.
 
-**Limit.** Among several former names in one file, the alphabetically first is read.
+[lake-1461](lake-1461-several-former-names.md) orders several former names.
 
 **Cost.** The next refresh replaces the entries of a table whose mapping changes its order.
 
-**Test.** `IcebergEntriesTest.fileWithTwoNamesOfAFieldIsReadByTheEarlierOne`, which failed before.
+**Test.** `IcebergEntriesTest.fileWithSeveralNamesOfAFieldIsReadByTheEarliestOne`, which failed before.

@@ -9,7 +9,7 @@
 **Fix.** `ZonedBounds` reads the bounds of such a file as inexact, and 26 hours wider on each side. The times themselves follow the new rules, as they do in Hive. A first fix widened them at the import,
 which left out the files that release 0.5 had imported. An import now stores the same bounds as that release.
 
-**Limit.** An index or a rollup on such a column keeps the times of the rules under which it was built.
+Indexes were corrected later, by [lake-1460](lake-1460-index-keeps-old-zone-rules.md).
 
 **Test.** `ForeignTreeTest.boundsOfHiveTimestampsAllowForOtherZoneRules`. It checks the bounds, and does not change the rules.
 

@@ -12,4 +12,4 @@ paused MinIO, a scan of a local tree took 11.3 and 12.4 s instead of 0.1 s.
 
 **Test.** `ExternalCopyTest#silentStoreDoesNotBlockOtherLocations`.
 
-**Cost.** A worker may run 64 downloads per bucket. All buckets still share 256 connections, so several silent buckets at once can delay another, but no directory.
+**Cost.** A worker may run 64 downloads per bucket. [lake-1463](lake-1463-silent-buckets-hold-all-connections.md) removed the limit that all buckets shared.

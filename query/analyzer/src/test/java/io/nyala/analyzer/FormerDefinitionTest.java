@@ -35,6 +35,7 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -234,6 +235,33 @@ class FormerDefinitionTest {
         assertThat(binder.withoutClock().bindExpression(cast)).isEqualTo(new Expression.Literal(7L, cast.type()));
     }
 
+    @Test
+    void viewKeepsTheOverloadThatRelease05Chose() {
+        int otherId = VIEW_ID + 1;
+        DataType varchar = DataType.of(TypeKind.VARCHAR);
+        createFunction(
+                FUNCTION_ID,
+                "pick",
+                List.of(DataType.NUMERIC, DataType.TEXT, DataType.TEXT),
+                "to_timestamp(1)",
+                Map.of());
+        createFunction(otherId, "pick", List.of(DataType.DOUBLE, varchar, varchar), "to_timestamp(2)", Map.of());
+        ViewBindings bindings = ViewBindings.create(
+                snapshot, List.of(), _ -> true, Map.of(), Map.of("pick", List.of(FUNCTION_ID, otherId)));
+        ViewMetadata view = createView(new ViewDefinition(
+                "SELECT least(pick(1,'a','b'), pick(1::float8,'a','b'))",
+                List.of(new Column(1, "least", DataType.TIMESTAMPTZ, false)),
+                SEARCH_PATH,
+                List.of(),
+                Extensions.EMPTY.withValue(Extension.VIEW_RESOLVED_QUERY, bindings.toBytes())));
+
+        assertThat(evaluateView(view, "UTC")).isEqualTo(TimeUnit.SECONDS.toMicros(1));
+        assertThat(printView(view, "UTC"))
+                .isEqualTo(new PrintedText(
+                        "SELECT least(freight.pick(CAST(1 AS numeric), CAST('a' AS text), CAST('b' AS text)), pick(1::float8,'a','b'))",
+                        null));
+    }
+
     private PrintedText printFunction() {
         SqlFunction function = SqlFunction.decodeFunction(
                 snapshot.getObjects().findObject(FUNCTION_ID).orElseThrow());
@@ -258,11 +286,30 @@ class FormerDefinitionTest {
     }
 
     private void createFunction(int id, String name, String body, Map<String, List<Integer>> calledIdsByName) {
+        createFunction(id, name, List.of(), body, calledIdsByName);
+    }
+
+    private void createFunction(
+            int id, String name, List<DataType> types, String body, Map<String, List<Integer>> calledIdsByName) {
         ByteString function = new BinaryWriter()
-                .writeFields(1, name, List.of(), List.of(), DataType.TIMESTAMPTZ, false, body, calledIdsByName)
+                .writeFields(
+                        1,
+                        name,
+                        Collections.nCopies(types.size(), ""),
+                        types,
+                        DataType.TIMESTAMPTZ,
+                        false,
+                        body,
+                        calledIdsByName)
                 .toBytes();
-        snapshot = snapshot.withUncommitted(List.of(new Change.CreateObject(
-                new CatalogObject(id, ObjectKind.FUNCTION, SCHEMA_ID, name + "()", OWNER_ID, List.of(), function))));
+        snapshot = snapshot.withUncommitted(List.of(new Change.CreateObject(new CatalogObject(
+                id,
+                ObjectKind.FUNCTION,
+                SCHEMA_ID,
+                SqlFunction.formatSignature(name, types),
+                OWNER_ID,
+                List.of(),
+                function))));
     }
 
     private ViewDefinition defineCaller(String functionName, int functionId, String literal, long recordedMicros) {

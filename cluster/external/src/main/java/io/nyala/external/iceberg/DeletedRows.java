@@ -221,7 +221,7 @@ final class DeletedRows {
                 String options = column.equals(MetadataColumns.DELETE_FILE_PATH)
                                 || column.equals(MetadataColumns.DELETE_FILE_POS)
                         ? null
-                        : IcebergTypes.formatReadOptions(column, nameMapping, spec);
+                        : IcebergTypes.formatReadOptions(column, nameMapping, metadata.schemas(), spec);
                 FileColumn.Supported stored = ReadOptions.resolveColumn(
                         file.footer().schema(), column.name(), options, nestedValuesByFieldId::get);
                 if (stored == null) {

@@ -393,7 +393,7 @@ public final class IcebergSource implements TableSource {
     private ColumnMapping createMapping(PartitionSpec spec) {
         Map<Integer, String> names = new HashMap<>();
         fieldsByColumnId.forEach((columnId, field) -> {
-            String options = IcebergTypes.formatReadOptions(field, nameMapping, spec);
+            String options = IcebergTypes.formatReadOptions(field, nameMapping, metadata.schemas(), spec);
             names.put(columnId, Integer.toString(field.fieldId()));
             names.put(
                     ColumnMapping.getReadOptionsKey(columnId),

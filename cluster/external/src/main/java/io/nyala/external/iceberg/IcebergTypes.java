@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Type;
@@ -89,10 +90,13 @@ final class IcebergTypes {
     /**
      * Returns the read options that find column in any data file of spec. They omit its name, so that a rename changes no
      * mapping. An identity partition takes precedence over the name mapping.
+     *
+     * @param schemas the schemas that the table has had, oldest first
      */
-    static String formatReadOptions(Types.NestedField column, NameMapping nameMapping, PartitionSpec spec) {
+    static String formatReadOptions(
+            Types.NestedField column, NameMapping nameMapping, List<Schema> schemas, PartitionSpec spec) {
         List<FieldProjection.Field> fields = new ArrayList<>();
-        addField(-1, column, "", nameMapping, fields);
+        addField(-1, column, "", nameMapping, schemas, fields);
         fields.replaceAll(
                 field -> IcebergFiles.findIdentityIndex(spec, field.id()) >= 0 && nameMapping.find(field.id()) != null
                         ? new FieldProjection.Field(field.parentId(), field.id(), field.name(), NO_NAMES)
@@ -105,6 +109,7 @@ final class IcebergTypes {
             Types.NestedField field,
             String name,
             NameMapping nameMapping,
+            List<Schema> schemas,
             List<FieldProjection.Field> fields) {
         MappedField mapped = nameMapping.find(field.fieldId());
         // A field that the mapping omits is absent from files without ids. Only the lack of any mapping makes them
@@ -118,6 +123,8 @@ final class IcebergTypes {
                         ? unmappedNames
                         : mapped.names().stream()
                                 .sorted(Comparator.<String, Boolean>comparing(field.name()::equals)
+                                        .thenComparingInt(
+                                                fileName -> findLastSchemaIndex(schemas, field.fieldId(), fileName))
                                         .thenComparing(Comparator.naturalOrder()))
                                 .toList()));
         Type type = field.type();
@@ -127,8 +134,17 @@ final class IcebergTypes {
         if (type.isNestedType()) {
             type.asNestedType()
                     .fields()
-                    .forEach(child -> addField(field.fieldId(), child, child.name(), nameMapping, fields));
+                    .forEach(child -> addField(field.fieldId(), child, child.name(), nameMapping, schemas, fields));
         }
+    }
+
+    /** Returns the index of the last of schemas in which fieldId has name, or -1. */
+    private static int findLastSchemaIndex(List<Schema> schemas, int fieldId, String name) {
+        return schemas.stream()
+                .map(schema -> schema.findField(fieldId))
+                .map(field -> field != null && field.name().equals(name))
+                .toList()
+                .lastIndexOf(true);
     }
 
     private static DataType convertFields(Type.NestedType type) {

@@ -24,11 +24,13 @@ import software.amazon.awssdk.services.s3.S3Client;
 /** Creates S3 clients from explicit settings alone, so that none reads a profile or asks an instance metadata service. */
 public final class S3Clients {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(6);
-    private static final int MAX_CONNECTION_COUNT = 256;
 
-    /** All clients share its connections, so a client needs no closing. */
+    /**
+     * All clients share its connections, so a client needs no closing. Callers limit their requests per bucket or refresh; a
+     * limit here would let silent buckets delay all others.
+     */
     private static final SdkHttpClient HTTP_CLIENT = Apache5HttpClient.builder()
-            .maxConnections(MAX_CONNECTION_COUNT)
+            .maxConnections(Integer.MAX_VALUE)
             .connectionTimeout(SILENCE_TIMEOUT)
             .socketTimeout(SILENCE_TIMEOUT)
             .proxyConfiguration(ProxyConfiguration.builder()

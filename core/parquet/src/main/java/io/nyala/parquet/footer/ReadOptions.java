@@ -73,15 +73,19 @@ public final class ReadOptions {
         if (text == null) {
             return column;
         }
-        Set<String> options = Set.of(text.split(",", -1));
-        FileColumn.Supported visibleColumn = ExcludedFields.hideFields(column, options);
-        for (String option : options) {
+        FileColumn.Supported visibleColumn = ExcludedFields.hideFields(column, Set.of(text.split(",", -1)));
+        WriterZone zone = findWriterZone(text);
+        return zone == null ? visibleColumn : zone.markTimestamps(visibleColumn);
+    }
+
+    /** @param text a result of formatOptions */
+    public static @Nullable WriterZone findWriterZone(@Nullable String text) {
+        for (String option : text == null ? new String[0] : text.split(",", -1)) {
             boolean usesLegacyRules = option.startsWith(LEGACY_ZONE_PREFIX);
             if (usesLegacyRules || option.startsWith(ZONE_PREFIX)) {
-                ZoneId zoneId = ZoneId.of(option.substring(option.indexOf('=') + 1));
-                return new WriterZone(zoneId, usesLegacyRules).markTimestamps(visibleColumn);
+                return new WriterZone(ZoneId.of(option.substring(option.indexOf('=') + 1)), usesLegacyRules);
             }
         }
-        return visibleColumn;
+        return null;
     }
 }

@@ -4,6 +4,7 @@ import io.nyala.vector.LongVector;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
+import java.time.zone.ZoneRulesProvider;
 import java.util.TimeZone;
 import java.util.function.LongUnaryOperator;
 
@@ -18,6 +19,13 @@ public record WriterZone(ZoneId zoneId, boolean usesLegacyRules) {
         return column.replaceScalars(leaf -> leaf.scalar().format() == PhysicalFormat.INT96_TIMESTAMP
                 ? leaf.scalar().withWriterZone(this)
                 : leaf.scalar());
+    }
+
+    /** Returns the version of this JDK's rules for zoneId, or "" for a fixed offset. */
+    public String getRulesVersion() {
+        return ZoneRulesProvider.getAvailableZoneIds().contains(zoneId.getId())
+                ? ZoneRulesProvider.getVersions(zoneId.getId()).lastKey()
+                : "";
     }
 
     /** Converts UTC timestamps in place. */

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
  * @param dialect stored after them, since release 6b86ebf ends before it
  * @param bindsRowFields whether relations also has the fields that the text selects from the whole rows of other views.
  *     Earlier releases recorded none
- * @param functionIdsByName the SQL functions that the text calls, by their names as written. FunctionCalls reads them too
+ * @param functionIdsByName the SQL functions that the text calls, by their names as written. A call that the rule of
+ *     release 0.5 would not resolve to its function also has an entry under its name with the types of its arguments.
+ *     FunctionCalls reads them too
  */
 public record ViewBindings(
         List<BoundRelation> relations,

@@ -19,7 +19,6 @@ import io.nyala.function.cast.TypeCoercion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.text.SqlQuoting;
-import io.nyala.function.type.TypeCategory;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.object.CatalogObject;
@@ -27,38 +26,26 @@ import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.vector.type.DataType;
-import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the call of a SQL function by its body. See journal/sql-functions.md. */
 public final class SqlFunctionBinder {
-    /** PostgreSQL prefers these where an argument must be converted. */
-    private static final Set<DataType> PREFERRED_TYPES = Set.of(DataType.TEXT, DataType.DOUBLE, DataType.TIMESTAMPTZ);
-
     private SqlFunctionBinder() {}
 
     /** Returns null if no SQL function accepts the call. */
     static @Nullable Expression tryBindCall(Scope scope, SqlExpression.FunctionCall call, List<Expression> arguments) {
-        CatalogObject object = CallBinder.hasAggregateClauses(call.options())
-                ? null
-                : chooseOverload(call.name(), listCandidates(scope, call.name()), arguments);
+        CatalogObject object =
+                CallBinder.hasAggregateClauses(call.options()) ? null : resolveCall(scope, call.name(), arguments);
         if (object == null) {
             return null;
         }
         FunctionExpansions expansions = scope.state().getFunctionExpansions();
-        if (expansions.findCurrent() == null && scope.views().isEmpty()) {
-            expansions.recordCall(call.name(), object.id());
-        }
         ExpressionBinder.rejectSetFunctions(scope, arguments, "the arguments of a SQL function");
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null) {
@@ -170,21 +157,45 @@ public final class SqlFunctionBinder {
     }
 
     /** A view, policy or function keeps the functions that it called when it was created, so that no later one can capture a call. */
-    private static List<CatalogObject> listCandidates(Scope scope, String name) {
-        MetadataSnapshot snapshot = scope.state().getContext().snapshot();
-        SqlFunction caller = scope.state().getFunctionExpansions().findCurrent();
+    private static @Nullable CatalogObject resolveCall(Scope scope, String name, List<Expression> arguments) {
+        FunctionExpansions expansions = scope.state().getFunctionExpansions();
+        String signature = SqlFunction.formatSignature(
+                name,
+                arguments.stream()
+                        .map(argument -> TypeResolver.removeModifiers(argument.type()))
+                        .toList());
+        SqlFunction caller = expansions.findCurrent();
         if (caller != null || !scope.views().isEmpty()) {
             Map<String, List<Integer>> idsByName = caller != null
                     ? caller.calledIdsByName()
                     : scope.views().getLast().getBindings().functionIdsByName();
-            return idsByName.getOrDefault(name, List.of()).stream()
-                    .map(id -> snapshot.getObjects()
-                            .findObject(id)
-                            .orElseThrow(() -> new NyalaException(
-                                    SqlState.UNDEFINED_FUNCTION, "function " + name + " has been dropped")))
-                    .toList();
+            MetadataSnapshot snapshot = scope.state().getContext().snapshot();
+            List<CatalogObject> candidates =
+                    idsByName.getOrDefault(signature, idsByName.getOrDefault(name, List.of())).stream()
+                            .map(id -> snapshot.getObjects()
+                                    .findObject(id)
+                                    .orElseThrow(() -> new NyalaException(
+                                            SqlState.UNDEFINED_FUNCTION, "function " + name + " has been dropped")))
+                            .toList();
+            return findUnique(signature, new SqlOverloads(candidates, arguments).findBestForStoredText());
         }
-        return listVisibleFunctions(scope, name);
+        SqlOverloads overloads = new SqlOverloads(listVisibleFunctions(scope, name), arguments);
+        CatalogObject object = findUnique(signature, overloads.findBest());
+        if (object != null) {
+            expansions.recordCall(name, object.id());
+            if (!overloads.findBestByScore().equals(List.of(object))) {
+                expansions.recordCall(signature, object.id());
+            }
+        }
+        return object;
+    }
+
+    private static @Nullable CatalogObject findUnique(String signature, List<CatalogObject> functions) {
+        if (functions.size() > 1) {
+            throw new NyalaException(SqlState.AMBIGUOUS_FUNCTION, "function " + signature + " is not unique")
+                    .withHint("Add explicit type casts.");
+        }
+        return functions.isEmpty() ? null : functions.getFirst();
     }
 
     private static FunctionUse describeUse(
@@ -196,10 +207,8 @@ public final class SqlFunctionBinder {
                 .findSchema(object.parentId())
                 .orElseThrow()
                 .name();
-        int score = computeScore(function.parameterTypes(), arguments);
-        Predicate<String> selectsObject = name -> listVisibleFunctions(scope, name).stream()
-                .filter(other -> computeScore(SqlFunction.decodeFunction(other).parameterTypes(), arguments) >= score)
-                .toList()
+        Predicate<String> selectsObject = name -> new SqlOverloads(listVisibleFunctions(scope, name), arguments)
+                .findBestByPostgresRules()
                 .equals(List.of(object));
         return new FunctionUse(
                 call.position(),
@@ -227,76 +236,5 @@ public final class SqlFunctionBinder {
             }
         }
         return List.copyOf(objectsBySignature.values());
-    }
-
-    private static @Nullable CatalogObject chooseOverload(
-            String name, List<CatalogObject> candidates, List<Expression> arguments) {
-        NavigableMap<Integer, List<CatalogObject>> candidatesByScore = candidates.stream()
-                .collect(Collectors.groupingBy(
-                        object ->
-                                computeScore(SqlFunction.decodeFunction(object).parameterTypes(), arguments),
-                        TreeMap::new,
-                        Collectors.toList()));
-        Map.Entry<Integer, List<CatalogObject>> best = candidatesByScore.lastEntry();
-        if (best == null || best.getKey() < 0) {
-            return null;
-        }
-        List<CatalogObject> finalists = best.getValue();
-        for (int index = 0; index < arguments.size() && finalists.size() > 1; index++) {
-            if (arguments.get(index).type().equals(DataType.UNKNOWN)) {
-                finalists = selectForUntypedArgument(finalists, index);
-            }
-        }
-        if (finalists.size() > 1) {
-            throw new NyalaException(
-                            SqlState.AMBIGUOUS_FUNCTION,
-                            "function "
-                                    + SqlFunction.formatSignature(
-                                            name,
-                                            arguments.stream()
-                                                    .map(Expression::type)
-                                                    .toList())
-                                    + " is not unique")
-                    .withHint("Add explicit type casts.");
-        }
-        return finalists.getFirst();
-    }
-
-    /** As in PostgreSQL, a string type wins, or else the preferred type if all are of one category. Returns at least one candidate. */
-    private static List<CatalogObject> selectForUntypedArgument(List<CatalogObject> candidates, int argumentIndex) {
-        Function<CatalogObject, TypeKind> kindFinder = object -> SqlFunction.decodeFunction(object)
-                .parameterTypes()
-                .get(argumentIndex)
-                .kind();
-        Map<TypeCategory, List<CatalogObject>> candidatesByCategory =
-                candidates.stream().collect(Collectors.groupingBy(kindFinder.andThen(TypeCategory::of)));
-        if (candidatesByCategory.size() > 1 && !candidatesByCategory.containsKey(TypeCategory.STRING)) {
-            return candidates;
-        }
-        List<CatalogObject> inCategory = candidatesByCategory.getOrDefault(TypeCategory.STRING, candidates);
-        List<CatalogObject> preferred = inCategory.stream()
-                .filter(object -> TypeCategory.isPreferred(kindFinder.apply(object)))
-                .toList();
-        return preferred.isEmpty() ? inCategory : preferred;
-    }
-
-    /** Returns -1 unless types accept arguments. Exact matches count most, and then conversions to a preferred type. */
-    private static int computeScore(List<DataType> types, List<Expression> arguments) {
-        int score = types.size() == arguments.size() ? 0 : -1;
-        for (int index = 0; index < types.size() && score >= 0; index++) {
-            DataType argumentType =
-                    TypeResolver.removeModifiers(arguments.get(index).type());
-            DataType type = types.get(index);
-            if (argumentType.equals(type)) {
-                score += types.size() + 1;
-            } else if (!TypeCoercion.canCoerce(argumentType, type, CoercionContext.IMPLICIT)) {
-                score = -1;
-            } else if (argumentType.equals(DataType.UNKNOWN)
-                    ? type.equals(DataType.TEXT)
-                    : PREFERRED_TYPES.contains(type)) {
-                score++;
-            }
-        }
-        return score;
     }
 }

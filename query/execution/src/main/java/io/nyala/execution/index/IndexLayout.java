@@ -13,6 +13,8 @@ import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.parquet.encoding.BloomFilter;
+import io.nyala.parquet.footer.ReadOptions;
+import io.nyala.parquet.footer.WriterZone;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SystemColumns;
@@ -69,12 +71,16 @@ public record IndexLayout(int tableId, int columnId, DataType type, ByteString d
 
     /** Returns at least one source. */
     public List<IndexSource> listSources(DataFile file, ColumnMapping mapping) {
-        byte[] identity = new BinaryWriter()
+        BinaryWriter writer = new BinaryWriter()
                 .writeFields(file.sizeBytes(), file.rowCount(), file.checksum(), file.externalSource())
                 .writeValue(mapping.findName(columnId))
-                .writeValue(mapping.findReadOptions(columnId))
-                .toBytes()
-                .toByteArray();
+                .writeValue(mapping.findReadOptions(columnId));
+        WriterZone zone = ReadOptions.findWriterZone(mapping.findReadOptions(columnId));
+        if (zone != null) {
+            // A JDK with other rules for that zone reads other values from the same file.
+            writer.writeFields(zone.getRulesVersion());
+        }
+        byte[] identity = writer.toBytes().toByteArray();
         long fingerprint = BloomFilter.hashBytes(identity, 0, identity.length);
         List<IndexSource> sources = new ArrayList<>(1);
         do {

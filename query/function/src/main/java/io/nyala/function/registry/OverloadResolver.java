@@ -45,6 +45,24 @@ public final class OverloadResolver {
         return candidates.size() > 1 ? resolveUnknownArguments(candidates, types) : candidates;
     }
 
+    /** Like findBestOverloads, for functions that are not built in. */
+    public static <T> List<T> findBestSignatures(
+            List<T> functions, Function<T, List<DataType>> getParameterTypes, List<Expression> arguments) {
+        List<Overload> overloads = functions.stream()
+                .map(function -> new Overload(
+                        "",
+                        getParameterTypes.apply(function).stream()
+                                .map(type -> new TypePattern(TypePattern.Form.EXACT, type))
+                                .toList(),
+                        false,
+                        TypePattern.parsePattern("any"),
+                        new Declaration("", "")))
+                .toList();
+        return findBestOverloads(overloads, arguments, false).stream()
+                .map(overload -> functions.get(overloads.indexOf(overload)))
+                .toList();
+    }
+
     /** Returns the overload that a resolved call refers to. */
     public static Overload getResolvedOverload(List<Overload> overloads, String name, List<DataType> argumentTypes) {
         for (Overload overload : overloads) {
@@ -156,12 +174,13 @@ public final class OverloadResolver {
     }
 
     private static List<Overload> resolveUnknownArguments(List<Overload> overloads, List<DataType> types) {
-        List<Overload> candidates = overloads;
+        List<Overload> candidates = new ArrayList<>(overloads);
         for (int index = 0; index < types.size(); index++) {
             if (isUnknown(types.get(index))) {
-                candidates = chooseCategory(candidates, index);
-                if (countCategories(candidates, index) > 1) {
-                    // One ambiguous position voids the choices at the others.
+                List<Overload> chosen = chooseCategory(overloads, index);
+                candidates.retainAll(chosen);
+                if (candidates.isEmpty() || countCategories(chosen, index) > 1) {
+                    // One ambiguous or conflicting position voids the choices at the others.
                     candidates = overloads;
                     break;
                 }

@@ -78,6 +78,14 @@ class LoadValueRulesTest extends LoadTestBase {
     }
 
     @Test
+    void pointInTheNotationOfArraysIsADecimalPoint() throws Exception {
+        execute("CREATE TABLE t (id int, weights numeric(5,3)[], counts int[])");
+        assertLoadFails(writeText("a.csv", "id;weights;counts\n1;{};{12.000,1.500}\n"), "12.000");
+        assertLoadSucceeds(writeText("b.csv", "id;weights;counts\n1;{12.000,1.500};{}\n"));
+        assertThat(query("SELECT weights FROM t")).containsExactly("{12.000,1.500}");
+    }
+
+    @Test
     void quotedMembersOfACsvFieldStayText() throws Exception {
         execute("CREATE TABLE t (a text[], s struct(f text, j jsonb, n int, b bytea), bytes bytea[])");
         String fields = """

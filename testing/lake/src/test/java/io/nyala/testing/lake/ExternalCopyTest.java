@@ -3,16 +3,22 @@ package io.nyala.testing.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.external.store.S3Clients;
 import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.services.s3.S3Client;
 
 /** Exports and the external tables that read them, on one worker. */
 class ExternalCopyTest extends S3TestBase {
@@ -115,6 +121,27 @@ class ExternalCopyTest extends S3TestBase {
                         .isNull();
             } finally {
                 proxy.faults.clear();
+            }
+        }
+    }
+
+    /** An unread response holds its connection, as a request to a silent store does. */
+    @Test
+    void heldConnectionsOfFiveBucketsLeaveOneForAnotherRequest() throws Exception {
+        String key = getKey("held.parquet");
+        server.putObject(key, writeRows(0, 1));
+        S3Client client = S3Clients.createClient(S3Server.getSettings(server.getPort()));
+        List<InputStream> responses = new ArrayList<>();
+        try {
+            for (int index = 0; index < 5 * MAX_DOWNLOAD_COUNT; index++) {
+                responses.add(client.getObject(request -> request.bucket("lake").key(key)));
+            }
+            assertThat(client.getObjectAsBytes(request -> request.bucket("lake").key(key))
+                            .asByteArray())
+                    .startsWith("PAR1".getBytes(StandardCharsets.US_ASCII));
+        } finally {
+            for (InputStream response : responses) {
+                response.close();
             }
         }
     }

@@ -76,18 +76,23 @@ class IcebergEntriesTest extends IcebergTestBase {
     }
 
     @Test
-    void fileWithTwoNamesOfAFieldIsReadByTheEarlierOne() throws Exception {
+    void fileWithSeveralNamesOfAFieldIsReadByTheEarliestOne() throws Exception {
         Table table = createTable("t", SCHEMA, BY_REGION, 2);
-        table.updateSchema().addColumn("fixed_code", Types.StringType.get()).commit();
+        table.updateSchema()
+                .addColumn("fixed_code", Types.StringType.get())
+                .addColumn("backup_code", Types.StringType.get())
+                .commit();
         table.updateProperties()
                 .set("schema.name-mapping.default", NameMappingParser.toJson(MappingUtil.create(table.schema())))
                 .commit();
         addFile(
                 table,
                 writeParquet(
-                        directory.resolve("a.parquet"), "SELECT 1 AS id, 'dropped' AS code, 'kept' AS fixed_code"));
-        table.updateSchema().deleteColumn("code").commit();
-        table.updateSchema().renameColumn("fixed_code", "code").commit();
+                        directory.resolve("a.parquet"),
+                        "SELECT 1 AS id, 'dropped' AS code, 'dropped too' AS backup_code, 'kept' AS fixed_code"));
+        table.updateSchema().deleteColumn("code").deleteColumn("backup_code").commit();
+        table.updateSchema().renameColumn("fixed_code", "backup_code").commit();
+        table.updateSchema().renameColumn("backup_code", "code").commit();
         addFile(table, writeParquet(directory.resolve("b.parquet"), "SELECT 2 AS id, 'new' AS code"));
         execute(formatCreate("t"));
         assertThat(queryRows("SELECT code FROM t ORDER BY id")).containsExactly("kept", "new");
