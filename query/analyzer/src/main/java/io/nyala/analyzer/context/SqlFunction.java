@@ -97,8 +97,9 @@ public record SqlFunction(
             snapshot.checkFeature(Feature.BOUND_FUNCTION_BODIES, "a literal of a time or an object name after RETURN");
         }
         boolean hasForm = snapshot.hasFeature(Feature.BOUND_FUNCTION_BODIES);
-        BinaryWriter writer =
-                writeDeclaration(new BinaryWriter().writeFields(hasForm ? FORMAT_VERSION : FIRST_FORMAT_VERSION));
+        BinaryWriter writer = writeDeclaration(
+                        new BinaryWriter().writeFields(hasForm ? FORMAT_VERSION : FIRST_FORMAT_VERSION))
+                .writeFields(calledIdsByName);
         if (hasForm) {
             ViewBindings.writeLiteralValues(writer.writeFields(bodyForm != BodyForm.RETURN), literalValues);
         }
@@ -111,7 +112,6 @@ public record SqlFunction(
     }
 
     private BinaryWriter writeDeclaration(BinaryWriter writer) {
-        return writer.writeFields(
-                name, parameterNames, parameterTypes, returnType, isStrict, bodyText, calledIdsByName);
+        return writer.writeFields(name, parameterNames, parameterTypes, returnType, isStrict, bodyText);
     }
 }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker's part in rollups and indexes: it derives their definitions, builds its share of them, and collects their state. Thread-safe. */
 public final class DerivedDataService {
-    private static final int STATUS_MESSAGE = 170;
+    static final int STATUS_MESSAGE = 170;
     private static final int MAX_MISS_COUNT = 64;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
@@ -66,11 +66,18 @@ public final class DerivedDataService {
         indexes =
                 new IndexServer(new IndexCluster(environment.transport, environment.membership, environment.metadata));
         environment.transport.registerHandler(STATUS_MESSAGE, message -> {
+            DerivedStatusRequest request = message.parsePayload(DerivedStatusRequest.parser());
             // Statements would wait for the pending builds and the metadata version of such a worker.
             if (environment.metadata.isStorageBlocked()) {
                 throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, "the disk of the data directory is blocked");
+            } else if (environment.metadata.getSnapshot().getVersion() < request.getAwaitedVersion()
+                    && !environment.metadata.isCatalogReachable()) {
+                throw new NyalaException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "the worker lacks metadata version %d, and does not reach the catalog"
+                                .formatted(request.getAwaitedVersion()));
             }
-            message.respond(getLocalStatuses(message.parsePayload(DerivedStatusRequest.parser())));
+            message.respond(getLocalStatuses(request));
         });
     }
 

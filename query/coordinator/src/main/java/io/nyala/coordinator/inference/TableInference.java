@@ -35,6 +35,11 @@ public final class TableInference {
     private final Map<String, TextTypeInference> textTypes = new HashMap<>();
     private final Map<String, String> fullNamesByTruncatedName = new HashMap<>();
 
+    /** For each column, how many of the added schemas and text files are Parquet schemas that give it a type. */
+    private final Map<String, Integer> typedSchemaCounts = new HashMap<>();
+
+    private int schemaCount;
+
     /** @param coverage lists the columns to leave out, and is told why a column is text */
     public TableInference(TextNotation notation, ColumnCoverage coverage) {
         this.notation = notation;
@@ -66,6 +71,7 @@ public final class TableInference {
 
     /** Adds the columns of one text file, with an inference for each of fileNames. */
     public void addTextColumns(List<String> fileNames, List<TextTypeInference> inferences) {
+        schemaCount++;
         List<String> names = getColumnNames(fileNames);
         Set<String> excludedNames = findExcludedNames(fileNames);
         for (int index = 0; index < names.size(); index++) {
@@ -110,7 +116,10 @@ public final class TableInference {
             type = textType;
         } else if (parquetType != null) {
             // Inference gives text for the notations of arrays, UUIDs and so on, and for codes such as 007.
-            type = isNumber(parquetType) ? DataType.TEXT : parquetType;
+            // A code is a number only if every file stores it as one.
+            type = isNumber(parquetType) && typedSchemaCounts.getOrDefault(name, 0) < schemaCount
+                    ? DataType.TEXT
+                    : parquetType;
         }
         if (type.equals(DataType.TEXT) && !type.equals(parquetType)) {
             inference.explainText().ifPresent(text -> coverage.warningSink().accept("column \"" + name + "\" " + text));
@@ -148,6 +157,7 @@ public final class TableInference {
     }
 
     public void addParquetSchema(FileSchema schema) {
+        schemaCount++;
         List<String> fileNames = schema.columns().stream().map(FileColumn::name).toList();
         List<String> names = getColumnNames(fileNames);
         Set<String> excludedNames = findExcludedNames(fileNames);
@@ -169,6 +179,7 @@ public final class TableInference {
                 if (!column.isAlwaysNull()) {
                     DataType type = removeListedFields(name, column.getType(DataType.UNKNOWN));
                     checkFieldTruncation(name + ".", type);
+                    typedSchemaCounts.merge(name, 1, Integer::sum);
                     parquetTypes.merge(name, type, (left, right) -> findCommonType(name, left, right));
                 }
             }

@@ -1,12 +1,18 @@
 package io.nyala.coordinator.label;
 
 import io.nyala.analyzer.context.SqlFunction;
+import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.context.ViewBindings.BoundRelation;
 import io.nyala.coordinator.derived.AutomaticRollups;
+import io.nyala.coordinator.derived.RollupQuery;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.column.Column;
+import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.object.ObjectKind;
+import io.nyala.metadata.materialized.MaterializedViews;
+import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
@@ -14,7 +20,9 @@ import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.metadata.table.PrimaryKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -63,10 +71,65 @@ final class ObjectDefinitions {
                 .map(object -> List.of(
                         object.formatName(),
                         findOwnerName(snapshot, objectId).orElseThrow(),
-                        object.columnIds(),
-                        object.kind() == ObjectKind.FUNCTION
-                                ? SqlFunction.decodeFunction(object).encodeDeclaration()
-                                : object.definition()));
+                        object.columnIds().stream()
+                                .map(columnId -> formatColumnName(snapshot, object.parentId(), columnId))
+                                .toList(),
+                        describeDefinition(snapshot, object)));
+    }
+
+    /** Omits the values of literals, since each execution reads one such as 'now' again. */
+    private static List<?> describeDefinition(MetadataSnapshot snapshot, CatalogObject object) {
+        return switch (object.kind()) {
+            case FUNCTION ->
+                List.of(
+                        SqlFunction.decodeFunction(object).encodeDeclaration(),
+                        formatNames(snapshot, FunctionCalls.listCalledIds(object)));
+            case POLICY -> {
+                RowPolicy policy = RowPolicy.decodePolicy(object);
+                yield List.of(
+                        String.valueOf(policy.command()),
+                        policy.isPermissive(),
+                        formatNames(snapshot, policy.roleIds()),
+                        policy.usingCondition() != null,
+                        policy.streamConditions()
+                                .map(condition ->
+                                        describeQuery(snapshot, policy.toView(getTable(snapshot, object), condition)))
+                                .toList());
+            }
+            case MATERIALIZED_QUERY ->
+                describeQuery(
+                        snapshot,
+                        Objects.requireNonNull(
+                                MaterializedViews.findQuery(snapshot.getObjects(), getTable(snapshot, object))));
+            case ROLLUP ->
+                AutomaticRollups.isAutomatic(object) ? List.of(object.definition()) : describeRollup(snapshot, object);
+            case INDEX, AUDIT_RECORDS, RESOURCE_GROUP, EXTERNAL_NAMESPACE -> List.of(object.definition());
+        };
+    }
+
+    private static List<?> describeRollup(MetadataSnapshot snapshot, CatalogObject rollup) {
+        RollupQuery query = RollupQuery.decodeQuery(rollup.definition());
+        return List.of(query.zone().getId(), describeQuery(snapshot, query.toView(getTable(snapshot, rollup))));
+    }
+
+    /** Returns the text, and the current name of what each of its names is bound to. */
+    private static List<?> describeQuery(MetadataSnapshot snapshot, ViewMetadata query) {
+        Set<String> bindings = new TreeSet<>();
+        for (BoundRelation source : ViewBindings.readBindings(snapshot, query).relations()) {
+            String binding = source.name() + "=" + formatName(snapshot, source.relationId());
+            bindings.add(binding);
+            source.columnNamesById()
+                    .forEach((columnId, name) -> bindings.add(
+                            binding + name + "=" + formatColumnName(snapshot, source.relationId(), columnId)));
+        }
+        return List.of(
+                query.getDefinition().sqlText(),
+                bindings,
+                formatNames(snapshot, FunctionCalls.listCalledIds(query.getDefinition())));
+    }
+
+    private static TableMetadata getTable(MetadataSnapshot snapshot, CatalogObject child) {
+        return snapshot.findTable(child.parentId()).orElseThrow();
     }
 
     /** Returns the name and the column names of the key, since each execution may give its columns other ids. */
@@ -101,15 +164,27 @@ final class ObjectDefinitions {
         return Optional.of(List.of(view.getDefinition().sqlText(), view.getColumns(), new TreeSet<>(sourceNames)));
     }
 
+    private static String formatColumnName(MetadataSnapshot snapshot, int relationId, int columnId) {
+        return snapshot.findRelation(relationId)
+                .flatMap(relation -> relation.findColumn(columnId))
+                .map(Column::name)
+                .orElse("");
+    }
+
+    private static List<String> formatNames(MetadataSnapshot snapshot, List<Integer> objectIds) {
+        return objectIds.stream()
+                .map(objectId -> formatName(snapshot, objectId))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     private static List<?> describeRole(MetadataSnapshot snapshot, Role role) {
         return List.of(
                 role.superuser(),
                 role.canLogin(),
                 role.extensions(),
-                role.memberOfIds().stream()
-                        .map(groupId -> formatName(snapshot, groupId))
-                        .sorted()
-                        .toList(),
+                formatNames(snapshot, role.memberOfIds()),
                 snapshot.getRoles().stream()
                         .filter(member -> member.memberOfIds().contains(role.id()))
                         .map(Role::name)

@@ -40,6 +40,7 @@ final class DerivedDataWait {
         long startNanos = System.nanoTime();
         DerivedStatusRequest request = DerivedStatusRequest.newBuilder()
                 .setOmitsRollups(objects.stream().noneMatch(object -> object.kind() == ObjectKind.ROLLUP))
+                .setAwaitedVersion(metadataVersion)
                 .build();
         try {
             for (long delayMillis = MIN_POLL_MILLIS;

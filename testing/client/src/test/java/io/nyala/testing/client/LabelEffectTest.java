@@ -65,6 +65,11 @@ class LabelEffectTest extends ClientTestBase {
             DROP TABLE u; CREATE TABLE u (n int) | GRANT SELECT ON u TO @
             COMMENT ON DATABASE nyala IS 'loading' | COMMENT ON DATABASE nyala IS NULL
             DROP TABLE u | UNDROP TABLE u
+            DROP POLICY IF EXISTS p ON t; CREATE POLICY p ON t USING (n < salary) | ALTER TABLE t RENAME n TO x; ALTER TABLE t RENAME salary TO n; ALTER TABLE t RENAME x TO salary
+            DROP TABLE u; CREATE TABLE u (n int); CREATE POLICY p ON u USING (n = 1) | ALTER POLICY p ON u USING (n = 2)
+            DROP TABLE u; CREATE TABLE u (n int); CREATE POLICY p ON u USING (n = 1) | ALTER POLICY p ON u WITH CHECK (n = 1)
+            DROP TABLE u; CREATE TABLE u (n int); CREATE POLICY p ON u USING (n = 1) | ALTER POLICY p ON u TO @
+            DROP POLICY IF EXISTS p ON t; CREATE POLICY p ON t USING (n IN (SELECT n FROM u)) | ALTER TABLE u RENAME TO x; CREATE TABLE u (n int)
             DROP TABLE IF EXISTS v | CREATE TABLE v (n int)
             ALTER TABLE u RENAME TO v | ALTER TABLE v RENAME TO u
             TRUNCATE t | DROP TABLE t; CREATE TABLE t AS SELECT 1 n
@@ -98,6 +103,11 @@ class LabelEffectTest extends ClientTestBase {
             DROP TABLE t CASCADE; CREATE TABLE t AS SELECT 1 n; CREATE VIEW v AS TABLE t | GRANT INSERT ON u TO @
             ALTER TABLE t ADD pay bigint; UPDATE t SET pay = salary; ALTER TABLE t DROP salary; ALTER TABLE t RENAME pay TO salary | ALTER TABLE t ADD bonus int
             DROP ROLE @_group; CREATE ROLE @_group; GRANT @_group TO @ | ALTER ROLE @ LOGIN
+            DROP TABLE u; CREATE TABLE u (n int); CREATE ROLLUP r AS SELECT n, count(*) FROM u GROUP BY 1 | INSERT INTO u VALUES (2)
+            DROP TABLE u CASCADE; CREATE TABLE u (n int); CREATE MATERIALIZED VIEW v AS TABLE u | INSERT INTO u VALUES (2)
+            DROP TABLE u; DROP ROLE @_group; CREATE ROLE @_group; CREATE TABLE u (n int); CREATE POLICY p ON u TO @_group USING (n = 1) | INSERT INTO u VALUES (2)
+            DROP FUNCTION IF EXISTS g; DROP FUNCTION IF EXISTS f; CREATE FUNCTION f() RETURNS int RETURN 1; CREATE FUNCTION g() RETURNS int RETURN f() | INSERT INTO u VALUES (2)
+            ALTER TABLE u DROP IF EXISTS id; ALTER TABLE u ADD id int; CREATE INDEX i ON u (id) | INSERT INTO u VALUES (2)
             """)
     void repetitionIsSkippedAfterAnUnrelatedChange(String sql, String laterSql) throws SQLException {
         query(job, expandRole(sql));

@@ -145,6 +145,16 @@ class ForeignValuesTest extends LakeTestBase {
     }
 
     @ParameterizedTest
+    @CsvSource({"01, 1, integer", "1.0, 1::double, double precision"})
+    void keyThatEveryFileStoresAsANumberHasThatType(String text, String value, String expectedType) throws Exception {
+        writeParquet(directory.resolve("k=" + text + "/a.parquet"), "SELECT 1 AS id, " + value + " AS k");
+        writeParquet(directory.resolve("k=007/a.parquet"), "SELECT 2 AS id, 7 * " + value + " AS k");
+        execute(formatCreate());
+        assertThat(queryRows("SELECT k, pg_typeof(k) FROM e ORDER BY id"))
+                .containsExactly("1|" + expectedType, "7|" + expectedType);
+    }
+
+    @ParameterizedTest
     @CsvSource({"7, 007", "1.1, 1.10"})
     void refreshMergesNoDirectories(String first, String second) throws Exception {
         writeParquet(directory.resolve("k=" + first + "/a.parquet"), "SELECT 1 AS id");
