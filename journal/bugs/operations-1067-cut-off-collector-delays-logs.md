@@ -8,6 +8,8 @@
 
 **Fix.** It asks another worker to run each round, as after [a failed one](operations-1024-failing-collector-delays-logs.md). A worker that cannot reach the catalog either refuses.
 
+That fix took effect only with [rollup-1562](rollup-1562-build-waits-for-cut-off-worker.md), since the coordinator had always seen the catalog as reachable.
+
 **Cost.** One message per round during an outage of the catalog.
 
 **Test.** `SystemLogServiceTest`, whose new case failed before the fix.

@@ -9,6 +9,9 @@
 **Fix.** The request names the awaited version. A worker that lacks it and does not reach the catalog refuses, and so counts as one that does not answer.
 Refusing every request without a catalog was rejected: `system.rollups` would show only one worker during an outage.
 
+That passed its test, and the tester's script still took 60 s. `GuardedMetadataService` did not forward `isCatalogReachable`, so every caller in the coordinator got the default, true.
+It does now. The hand-over of the system logs had a check of it that therefore never applied. That check is removed, so a stopping worker still asks its peers until the timeout.
+
 **Cost.** One field of the request, which 0.5 ignores. The statement may return before that worker has built its part.
 
-**Test.** `DerivedDataServiceTest`, whose last case failed before.
+**Test.** `DerivedDataServiceTest`, whose last case failed before, as did `GuardedMetadataServiceTest`.

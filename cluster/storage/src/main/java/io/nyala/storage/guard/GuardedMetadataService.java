@@ -188,6 +188,16 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
+    public boolean isCatalogReachable() {
+        return delegate.isCatalogReachable();
+    }
+
+    @Override
+    public boolean hasStorageFailed() {
+        return delegate.hasStorageFailed();
+    }
+
+    @Override
     public boolean isStorageBlocked() {
         return delegate.isStorageBlocked();
     }

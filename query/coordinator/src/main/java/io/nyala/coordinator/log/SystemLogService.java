@@ -195,7 +195,7 @@ public final class SystemLogService implements AutoCloseable {
         SystemLog log = recorder.getLog();
         LogRequest request = LogRequest.newBuilder().setLogName(log.name()).build();
         for (int attemptCount = 0; ; attemptCount++) {
-            List<WorkerInfo> peers = listLoaders();
+            List<WorkerInfo> peers = listPeers();
             try {
                 // A blocked disk must not outlast the deadline.
                 storeExecutor
@@ -232,12 +232,6 @@ public final class SystemLogService implements AutoCloseable {
                         .getSnapshot()
                         .getWorkerLifecycle(transport.getLocalIdentity().name())
                 == WorkerLifecycle.REMOVED;
-    }
-
-    /** Returns the other workers that can commit, as far as this one knows. */
-    private List<WorkerInfo> listLoaders() {
-        // The catalog may have closed its connection to a removed worker.
-        return isRemoved() || services.metadata().isCatalogReachable() ? listPeers() : List.of();
     }
 
     private List<WorkerInfo> listPeers() {
