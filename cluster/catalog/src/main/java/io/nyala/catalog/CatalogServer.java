@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -36,7 +37,7 @@ public final class CatalogServer implements AutoCloseable {
     public static final String DIRECTORY_NAME = "catalog";
 
     private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
-    private static final String SEED_FILE_NAME = "seed";
+    public static final String SEED_FILE_NAME = "seed";
 
     private final RpcTransport transport;
     private final CatalogStore store = new CatalogStore();
@@ -151,6 +152,11 @@ public final class CatalogServer implements AutoCloseable {
                                         "worker %s may have another history, whose files are kept until it has caught up and has no archive of it, or is removed (see Forks in docs/recovery.md)"
                                                 .formatted(name)))
                 .toList();
+    }
+
+    /** Completes on the control loop once this replica's log names witnesses, and so shows that the cluster has started. */
+    public CompletionStage<Void> waitForFirstStart() {
+        return firstStartToken.getUse();
     }
 
     /** Whether the cluster has served since this replica started, and no file awaits a copy from a backup. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +45,7 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     private final String voidSuffix;
 
     private final CountDownLatch revocationRequest = new CountDownLatch(1);
+    private final CompletableFuture<Void> use = new CompletableFuture<>();
     private final CompletableFuture<Void> revocation = new CompletableFuture<>();
     private volatile boolean hasToken;
 
@@ -98,7 +100,13 @@ public final class FirstStartToken implements FirstStartPermit, AutoCloseable {
     @Override
     public CompletableFuture<Void> revokePermit() {
         revocationRequest.countDown();
+        use.complete(null);
         return revocation;
+    }
+
+    /** Completes on the control loop at the first call of revokePermit. */
+    CompletionStage<Void> getUse() {
+        return use;
     }
 
     @Override

@@ -38,7 +38,11 @@ final class CatalogNode implements Node {
         Path catalogDirectory = dataDirectory.resolve(CatalogServer.DIRECTORY_NAME);
         membership = context.startMembership(
                 MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)), dataDirectory);
-        boolean isBootstrap = isBootstrapPermitted(settings);
+        BootstrapRecord bootstrapRecord = new BootstrapRecord(
+                dataDirectory,
+                settings.findValue(DaemonSetting.ADMIN_PASSWORD_FILE).orElse(null),
+                System.getenv("RUNTIME_DIRECTORY"));
+        boolean isBootstrap = isBootstrapPermitted(settings) && !bootstrapRecord.isPermitUsed();
         if (isBootstrap && !CatalogServer.isInUse(catalogDirectory)) {
             String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(
@@ -57,6 +61,15 @@ final class CatalogNode implements Node {
                 defaults.snapshotApplyTime(),
                 settings.getValue(DaemonSetting.BOOTSTRAP_WORKERS));
         server = context.addResource(CatalogServer.start(config, transport, isBootstrap));
+        if (settings.getValue(DaemonSetting.BOOTSTRAP)) {
+            server.waitForFirstStart()
+                    .thenRunAsync(
+                            bootstrapRecord::recordPermit,
+                            task -> Thread.ofPlatform()
+                                    .daemon()
+                                    .name("bootstrap-record")
+                                    .start(task));
+        }
         context.addResource(RestorePin.startRelease(dataDirectory, server::isRestoreComplete));
     }
 

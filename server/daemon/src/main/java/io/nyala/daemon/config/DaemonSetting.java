@@ -127,7 +127,7 @@ public record DaemonSetting<T>(
             ValueParsers::parseBoolean,
             "false",
             EnumSet.of(CATALOG),
-            "States that the cluster has never served, and creates an empty catalog unless one was restored. Pass it to every replica until the first worker has joined, and never again. A configuration file that was last modified before the machine booted cannot set it.");
+            "States that the cluster has never served, and creates an empty catalog unless one was restored. Pass it to every replica until the first worker has joined, and never again. A configuration file that was last modified before the machine booted cannot set it. It is ignored once it has started a cluster, until admin-password-file is written again.");
     public static final DaemonSetting<Integer> BOOTSTRAP_WORKERS = define(
             "bootstrap-workers",
             "COUNT",

@@ -42,19 +42,40 @@ class FirstStartTest {
             nodes.killAllNodes();
             nodes.replaceDisk("catalog-1", firstDisk);
             nodes.wipeDisk("worker-1");
-            nodes.startNodes(LocalCluster.HEALTH, "catalog-1");
-            Thread workerStart = Thread.startVirtualThread(() -> nodes.startNodes("worker-1"));
-            waitUntil("the empty worker learns why the catalog waits, or serves", () -> {
-                String health = nodes.fetchPage("worker-1", "/health");
-                return health.contains("setting bootstrap") || health.contains("\"status\":\"serving\"");
-            });
-            assertThat(nodes.fetchPage("worker-1", "/health")).contains("setting bootstrap");
-
-            nodes.startNodes("worker-2");
-            workerStart.join();
-            waitUntil(
-                    "both rows are readable",
-                    () -> cluster.query("SELECT id FROM shipments ORDER BY id").equals(List.of("1", "2")));
+            assertCatalogWaitsForSecondWorker(cluster);
         }
+    }
+
+    @Test
+    void forgottenBootstrapStartsNoSecondClusterOnEmptyDisks(@TempDir Path directory) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(directory, 2, Map.of("bootstrap", "true"))) {
+            LocalCluster nodes = cluster.nodes();
+            cluster.query("CREATE TABLE shipments (id) AS VALUES (1), (2)");
+            waitUntil(
+                    "the catalog records the first start",
+                    () -> nodes.readLog("catalog-1").contains("as recorded in"));
+            nodes.killAllNodes();
+            List.of("catalog-1", "worker-1").forEach(nodes::wipeDisk);
+
+            assertCatalogWaitsForSecondWorker(cluster);
+        }
+    }
+
+    /** Starts the stopped cluster, whose worker-1 is empty and whose worker-2 has the rows 1 and 2. */
+    private static void assertCatalogWaitsForSecondWorker(StorageCluster cluster) throws InterruptedException {
+        LocalCluster nodes = cluster.nodes();
+        nodes.startNodes(LocalCluster.HEALTH, "catalog-1");
+        Thread workerStart = Thread.startVirtualThread(() -> nodes.startNodes("worker-1"));
+        waitUntil("the empty worker learns why the catalog waits, or serves", () -> {
+            String health = nodes.fetchPage("worker-1", "/health");
+            return health.contains("setting bootstrap") || health.contains("\"status\":\"serving\"");
+        });
+        assertThat(nodes.fetchPage("worker-1", "/health")).contains("setting bootstrap");
+
+        nodes.startNodes("worker-2");
+        workerStart.join();
+        waitUntil(
+                "both rows are readable",
+                () -> cluster.query("SELECT id FROM shipments ORDER BY id").equals(List.of("1", "2")));
     }
 }
