@@ -33,7 +33,7 @@ final class WireChannel implements ClientChannel {
     private long verifiedNanos = System.nanoTime();
     private volatile long lastProbeStartNanos = Long.MIN_VALUE;
 
-    /** Whether the client has passed verifyPendingClose, and so has closed only its output. */
+    /** Whether the client has passed verifyPendingClose, and so had closed only its output. Later calls send one probe. */
     private volatile boolean readsAfterClose;
 
     WireChannel(
@@ -102,12 +102,13 @@ final class WireChannel implements ClientChannel {
 
     @Override
     public void verifyPendingClose() {
-        if (!readsAfterClose
-                && mayHaveDisconnected()
+        if (mayHaveDisconnected()
                 && (receiver.hasReceivedTerminate() || !receiver.readSendQueue().isEstablished())) {
             awaitAcknowledgement(() -> false);
-            probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
-            readsAfterClose = true;
+            if (!readsAfterClose) {
+                probeClient(LONG_PROBE_COUNT, LONG_PROBE_INTERVAL);
+                readsAfterClose = true;
+            }
         }
     }
 

@@ -79,6 +79,18 @@ class PendingCloseTest {
                 .isLessThan(probeBytes * 3 / 2);
     }
 
+    @Test
+    void closeAfterAnAcceptedCheckIsDetected() throws IOException {
+        client.shutdownOutput();
+        waitUntilFinArrives();
+        channel.verifyPendingClose();
+        client.getInputStream().skipNBytes(client.getInputStream().available());
+
+        client.close();
+
+        assertThatThrownBy(channel::verifyPendingClose).isInstanceOf(ConnectionException.class);
+    }
+
     private void waitUntilFinArrives() {
         while (receiver.readSendQueue().isEstablished()) {
             Thread.onSpinWait();

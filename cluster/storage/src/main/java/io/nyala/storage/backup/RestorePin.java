@@ -28,11 +28,15 @@ public final class RestorePin {
     private RestorePin() {}
 
     /**
-     * Returns the new pin. A deletion removes the archive before it lists the pins, so it either sees this pin, or makes
+     * Replaces the pin of an interrupted restore into catalogDataDirectory, if any. A deletion removes the archive before it lists the pins, so it either sees this pin, or makes
      * this method throw.
      */
-    public static Path createPin(BackupDirectory directory, int backupNumber, MetadataState state) throws IOException {
+    public static void createPin(
+            BackupDirectory directory, int backupNumber, MetadataState state, Path catalogDataDirectory)
+            throws IOException {
+        abandonPin(catalogDataDirectory);
         Path pin = directory.createPinPath(backupNumber);
+        savePath(catalogDataDirectory, pin);
         StateArchive.writeArchive(pin, state);
         if (!FileLookups.exists(directory.getArchivePath(backupNumber))) {
             Files.delete(pin);
@@ -40,10 +44,9 @@ public final class RestorePin {
                     SqlState.UNDEFINED_FILE,
                     "backup " + backupNumber + " has just been deleted from " + directory.root());
         }
-        return pin;
     }
 
-    public static void savePath(Path catalogDataDirectory, Path pin) throws IOException {
+    static void savePath(Path catalogDataDirectory, Path pin) throws IOException {
         PathFile.writePath(catalogDataDirectory.resolve(FILE_NAME), pin);
     }
 

@@ -1,6 +1,5 @@
 package io.nyala.storage.local;
 
-import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.FileLookups;
 import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
@@ -39,6 +38,9 @@ public final class StorageDirectories implements AutoCloseable {
     private final ClusterIdentity clusterIdentity;
     private final MountFinder mountFinder;
     private final PathRecords mountPoints;
+
+    /** False for a data directory of release 0.1 or 0.2, which recorded neither a cluster id nor an owner. */
+    private final boolean hadClusterId;
     /** The last ReplicaDirectory.readDiskIdentity of each path. It recognizes a disk whose owner file is missing or damaged. */
     private final PathRecords diskIdentities;
     /** The values that diskIdentities has had in this process, since disks may swap their paths. */
@@ -60,6 +62,7 @@ public final class StorageDirectories implements AutoCloseable {
                 paths.stream().map(path -> path.toAbsolutePath().normalize()).toList();
         this.clusterIdentity = clusterIdentity;
         this.mountFinder = mountFinder;
+        hadClusterId = clusterIdentity.getId() != ClusterIdentity.UNKNOWN;
         lockedPathsByFileKey.put(readFileKey(dataDirectory), this.dataDirectory);
         checkNoReplicaIsOmitted();
         mountPoints = new PathRecords(this.dataDirectory.resolve("mount-points"), this.paths);
@@ -104,32 +107,45 @@ public final class StorageDirectories implements AutoCloseable {
         lockDirectory(path);
         checkCluster(path, directory);
         mountPoints.putValue(path, mountPoint.toString());
+        recordIdentity(path, directory);
+    }
+
+    /** Its subdirectory with the replicas may be the mount point of another disk. */
+    private void checkDataDirectory(ReplicaDirectory directory) throws IOException {
+        Path replicaRoot = Disk.getReplicaRoot(dataDirectory);
+        long ownerId = readOwnerId(directory, replicaRoot);
+        if (clusterIdentity.checkPeer(dataDirectory.toString(), ownerId) != null && countReplicas(dataDirectory) > 0) {
+            throw new IOException(describeForeignDirectory(replicaRoot, ownerId));
+        }
+        if (hadClusterId && hasUnknownReplicas(dataDirectory, directory, ownerId)) {
+            throw createUnknownOwnerError(replicaRoot, "owner");
+        }
+        recordIdentity(dataDirectory, directory);
+    }
+
+    private void recordIdentity(Path path, ReplicaDirectory directory) throws IOException {
         directory.createLayout();
         String diskIdentity = directory.readDiskIdentity();
         ownDiskIdentities.add(diskIdentity);
         diskIdentities.putValue(path, diskIdentity);
     }
 
-    /** Its subdirectory with the replicas may be the mount point of another disk. */
-    private void checkDataDirectory(ReplicaDirectory directory) throws IOException {
-        long ownerId = directory.readClusterId();
-        if (clusterIdentity.checkPeer(dataDirectory.toString(), ownerId) != null && countReplicas(dataDirectory) > 0) {
-            throw new IOException(describeForeignDirectory(Disk.getReplicaRoot(dataDirectory), ownerId));
-        }
-        // A copy of the data directory has other inodes, so the record of its original proves nothing.
-        String copyPrefix = DirectoryOrigin.readCopyMillis(dataDirectory) + ":";
-        String knownIdentity = diskIdentities.findValue(dataDirectory);
-        if (ownerId == ClusterIdentity.UNKNOWN
-                && knownIdentity != null
-                && knownIdentity.startsWith(copyPrefix)
-                && !knownIdentity.equals(copyPrefix + directory.readDiskIdentity())
-                && countReplicas(dataDirectory) > 0) {
-            throw new IOException(
-                    "%s has been replaced by a directory with replicas of an unknown cluster, since its owner is missing or damaged. Empty it to use it here, or, if they are of this cluster, delete %s and restart"
-                            .formatted(Disk.getReplicaRoot(dataDirectory), dataDirectory.resolve(IDENTITY_FILE_NAME)));
-        }
-        directory.createLayout();
-        diskIdentities.putValue(dataDirectory, copyPrefix + directory.readDiskIdentity());
+    /** @param idDirectory may have a second record of the cluster, as a former data directory or from an operator */
+    private static long readOwnerId(ReplicaDirectory directory, Path idDirectory) throws IOException {
+        long claimedId = directory.readClusterId();
+        return claimedId != ClusterIdentity.UNKNOWN ? claimedId : ClusterIdentity.readId(idDirectory);
+    }
+
+    private boolean hasUnknownReplicas(Path path, ReplicaDirectory directory, long ownerId) throws IOException {
+        return ownerId == ClusterIdentity.UNKNOWN
+                && !ownDiskIdentities.contains(directory.readDiskIdentity())
+                && countReplicas(path) > 0;
+    }
+
+    private static IOException createUnknownOwnerError(Path path, String ownerFileName) {
+        return new IOException(
+                "%s has replicas of an unknown cluster, since its %s is missing or damaged. Empty it to use it here, or, if they are of this cluster, copy the file cluster-id from a worker's data directory into it"
+                        .formatted(path, ownerFileName));
     }
 
     private String describeForeignDirectory(Path path, long ownerId) {
@@ -139,16 +155,10 @@ public final class StorageDirectories implements AutoCloseable {
 
     /** All clusters use the same file ids, so this worker would replace or delete the files of another one. */
     private void checkCluster(Path path, ReplicaDirectory directory) throws IOException {
-        long claimedId = directory.readClusterId();
-        // The former data directory of a worker has a second record of its cluster.
-        long ownerId = claimedId != ClusterIdentity.UNKNOWN ? claimedId : ClusterIdentity.readId(path);
-        if (ownerId == ClusterIdentity.UNKNOWN
-                && !ownDiskIdentities.contains(directory.readDiskIdentity())
-                && countReplicas(path) > 0) {
+        long ownerId = readOwnerId(directory, path);
+        if (hasUnknownReplicas(path, directory, ownerId)) {
             unlockDirectory(path);
-            throw new IOException(
-                    "%s has replicas of an unknown cluster, since its files/owner is missing or damaged. Empty it to use it here, or, if they are of this cluster, copy the file cluster-id from a worker's data directory into it"
-                            .formatted(path));
+            throw createUnknownOwnerError(path, "files/owner");
         }
         if (clusterIdentity.getId() == ClusterIdentity.UNKNOWN && ownerId != ClusterIdentity.UNKNOWN) {
             LOG.warn(

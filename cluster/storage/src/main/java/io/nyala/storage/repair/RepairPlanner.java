@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which replica sets need other members. It does no I/O, and its caller supplies the time. */
@@ -227,13 +229,18 @@ final class RepairPlanner {
                 || (hasPassiveSource(set) && set.workerNames().stream().noneMatch(view::isAlive))) {
             return availableCount > 0
                     && nowNanos - availableCountNanos >= SETTLE_NANOS
-                    && view.getAvailableWorkers()
-                            .get(set.id() % availableCount)
-                            .name()
-                            .equals(localName);
+                    && isFirstConnected(IntStream.range(0, availableCount)
+                            .mapToObj(offset -> view.getAvailableWorkers()
+                                    .get((set.id() + offset) % availableCount)
+                                    .name()));
         }
-        return set.workerNames().stream()
-                .filter(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED)
+        return isFirstConnected(set.workerNames().stream()
+                .filter(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED));
+    }
+
+    /** Whether this worker is the first of candidateNames that is not cut off, or the first of all if each one is. */
+    private boolean isFirstConnected(Stream<String> candidateNames) {
+        return candidateNames
                 .reduce((first, next) -> isCutOff.test(first) && !isCutOff.test(next) ? next : first)
                 .equals(Optional.of(localName));
     }

@@ -1,6 +1,7 @@
 package io.nyala.storage.transfer;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.common.DirectoryOrigin;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.PathFile;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +34,7 @@ public final class RestoreSource {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreSource.class);
     private static final String FILE_NAME = "restore-source";
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration ORIGIN_REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration CACHE_DURATION = Duration.ofSeconds(3);
 
     /** For a lookup whose failure ends a command, and is not retried. */
@@ -64,6 +68,7 @@ public final class RestoreSource {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
         RestoreSourceResponse response = RestoreSourceResponse.newBuilder()
                 .setDirectory(PathFile.readPath(file).map(Path::toString).orElse(""))
+                .setCopyMillis(DirectoryOrigin.readCopyMillis(catalogDataDirectory))
                 .build();
         transport.registerHandler(ClusterServices.RESTORE_SOURCE_MESSAGE, message -> message.respond(response));
     }
@@ -159,7 +164,7 @@ public final class RestoreSource {
         List<String> failures = new ArrayList<>();
         for (NodeAddress address : catalogAddresses) {
             try {
-                String path = requestPath(address, timeout);
+                String path = requestSource(address, timeout).getDirectory();
                 if (!path.isEmpty()) {
                     return new BackupDirectory(Path.of(path));
                 }
@@ -173,14 +178,26 @@ public final class RestoreSource {
         return null;
     }
 
-    private String requestPath(NodeAddress address, Duration timeout) {
+    /** Blocks. Returns the latest time at which the data directory of a replica that answers was copied, 0 if none was, or nothing without an answer. */
+    public OptionalLong findCopyMillis() {
+        LongStream.Builder copyTimes = LongStream.builder();
+        for (NodeAddress address : catalogAddresses) {
+            try {
+                copyTimes.add(requestSource(address, ORIGIN_REQUEST_TIMEOUT).getCopyMillis());
+            } catch (NyalaException e) {
+                LOG.debug("Catalog replica {} did not name the origin of its directory: {}", address, e.getMessage());
+            }
+        }
+        return copyTimes.build().max();
+    }
+
+    private RestoreSourceResponse requestSource(NodeAddress address, Duration timeout) {
         return Futures.awaitResult(transport
-                        .getConnection(address, Lane.CONTROL)
-                        .request(
-                                ClusterServices.RESTORE_SOURCE_MESSAGE,
-                                Acknowledgement.getDefaultInstance(),
-                                RestoreSourceResponse.parser(),
-                                timeout))
-                .getDirectory();
+                .getConnection(address, Lane.CONTROL)
+                .request(
+                        ClusterServices.RESTORE_SOURCE_MESSAGE,
+                        Acknowledgement.getDefaultInstance(),
+                        RestoreSourceResponse.parser(),
+                        timeout));
     }
 }

@@ -122,11 +122,12 @@ class StorageDirectoriesTest {
     }
 
     @Test
-    void replicasWithoutAnOwnerInTheDataDirectoryAreUsedUnlessOnlyTheyWereReplaced(@TempDir Path root)
-            throws IOException {
-        clusterIdentity.setId(1);
+    void replicasWithoutAnOwnerInTheDataDirectoryNeedAnotherProof(@TempDir Path root) throws IOException {
         createReplica(root);
-        assertThat(listAlerts(root, List.of(root), root)).as("after an upgrade").isEmpty();
+        assertThat(listAlerts(root, List.of(root), root))
+                .as("after an upgrade from 0.2")
+                .isEmpty();
+        clusterIdentity.setId(1);
         assertThat(listAlerts(root, List.of(root), root)).as("after a restart").isEmpty();
 
         Files.move(root.resolve("files"), root.resolve("unmounted"));
@@ -135,9 +136,12 @@ class StorageDirectoriesTest {
 
         // The mark of a copy, which is older than its file.
         Files.writeString(root.resolve("origin"), "1\n");
-        assertThat(listAlerts(root, List.of(root), root))
-                .as("in a copy of the whole directory")
-                .isEmpty();
+        assertThatThrownBy(() -> listAlerts(root, List.of(root), root)).hasMessageContaining("of an unknown cluster");
+
+        // The remedy that the error names.
+        clusterIdentity.bindDirectory(root);
+        Files.copy(root.resolve("cluster-id"), root.resolve("files/cluster-id"));
+        assertThat(listAlerts(root, List.of(root), root)).isEmpty();
     }
 
     /** An only disk stays online after its probe has failed. */

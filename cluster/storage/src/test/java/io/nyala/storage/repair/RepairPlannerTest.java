@@ -190,6 +190,22 @@ class RepairPlannerTest {
     }
 
     @Test
+    void workerThatIsCutOffFromTheCatalogLeadsNoRestoreWhileAnotherCan() {
+        MembershipView view = createView(3);
+        placeFiles(view, 1);
+        snapshot = snapshot.withUncommitted(RestoredState.registerBackupMember());
+        snapshot = snapshot.withUncommitted(List.of(new Change.UpdateReplicaSet(
+                0, snapshot.getReplicaSet(0).modifiedVersion(), List.of(RestoredState.BACKUP_MEMBER_NAME))));
+
+        cutOffNames = Set.of("w0");
+        assertThat(planRepairs("w0", view, DELAY)).isEmpty();
+        assertThat(planAllRepairs(view, DELAY)).hasSize(1);
+
+        cutOffNames = Set.of("w0", "w1", "w2");
+        assertThat(planAllRepairs(view, DELAY)).hasSize(1);
+    }
+
+    @Test
     void balancingLeavesARestoredSetToRepair() {
         placeFiles(createView(3), 1);
         snapshot = snapshot.withUncommitted(RestoredState.registerBackupMember());
@@ -257,14 +273,16 @@ class RepairPlannerTest {
 
     /** Returns what all live workers decide, elapsed after they first saw view. */
     private List<Move> planAllRepairs(MembershipView view, Duration elapsed) {
-        List<Move> moves = new ArrayList<>();
-        for (WorkerInfo worker : view.getAvailableWorkers()) {
-            RepairPlanner planner = new RepairPlanner(worker.name(), DELAY);
-            planner.setCutOffTest(cutOffNames::contains);
-            planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), 0);
-            moves.addAll(planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), elapsed.toNanos()));
-        }
-        return moves;
+        return view.getAvailableWorkers().stream()
+                .flatMap(worker -> planRepairs(worker.name(), view, elapsed).stream())
+                .toList();
+    }
+
+    private List<Move> planRepairs(String workerName, MembershipView view, Duration elapsed) {
+        RepairPlanner planner = new RepairPlanner(workerName, DELAY);
+        planner.setCutOffTest(cutOffNames::contains);
+        planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), 0);
+        return planner.planRepairs(snapshot, view, Set.of(), _ -> Set.of(), elapsed.toNanos());
     }
 
     private void placeFiles(MembershipView view, int fileCount) {

@@ -5,6 +5,7 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.rpc.Registration;
+import io.nyala.storage.disk.StorageErrors;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.concurrent.CompletableFuture;
@@ -67,8 +68,7 @@ public final class SpoolFile implements AutoCloseable {
             try (Registration _ = directory.getWatchdog().beginCall()) {
                 seekFile(position).write(bytes, offset, length);
             } catch (IOException e) {
-                throw new NyalaException(
-                        SqlState.DISK_FULL, "cannot write to the spool directory: " + e.getMessage(), e);
+                throw new NyalaException(StorageErrors.getSqlState(e), "cannot write to the spool directory: " + e, e);
             }
         }
     }

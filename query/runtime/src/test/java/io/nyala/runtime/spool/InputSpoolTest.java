@@ -32,6 +32,15 @@ class InputSpoolTest {
     @TempDir
     Path directory;
 
+    @Test
+    void missingDataDirectoryIsNotReportedAsAFullDisk() {
+        SpoolDirectory spools =
+                new SpoolDirectory(directory.resolve("missing/spool"), NO_MEMORY, DiskLimit.ofBytes(Long.MAX_VALUE));
+
+        assertThatThrownBy(() -> spools.createFile().writeBytes(0, new byte[1], 0, 1))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.IO_ERROR);
+    }
+
     @ParameterizedTest
     @ValueSource(
             ints = {

@@ -186,7 +186,7 @@ public record BackupReader(MetadataState state, @Nullable BackupDirectory direct
     /** A backup on a read-only or full disk can still be restored. */
     private void pinFiles(BackupDirectory backup, Path dataDirectory) {
         try {
-            RestorePin.savePath(dataDirectory, RestorePin.createPin(backup, number, state));
+            RestorePin.createPin(backup, number, state, dataDirectory);
         } catch (IOException e) {
             System.err.printf(
                     "warning: cannot record the restore in %s, so \"backup create --keep\" must not run on it until the restore is complete: %s%n",

@@ -6,6 +6,7 @@ import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.identity.IdentityProviders;
 import io.nyala.rpc.NodeAddress;
+import io.nyala.storage.transfer.RestoreSource;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,21 +26,23 @@ import java.util.regex.Pattern;
  *
  * @param catalogHosts those of catalog-addresses, with this machine's name in place of a loopback address
  * @param dataDirectory that of the node whose configuration the command has read
- * @param copyMillis the result of DirectoryOrigin.readCopyMillis for dataDirectory
+ * @param copyMillis the result of DirectoryOrigin.readCopyMillis for dataDirectory, or for those of the catalog if the command cannot read it
  */
 record BackupSource(Set<String> catalogHosts, String dataDirectory, long copyMillis) {
     private static final VersionedFile FORMAT = new VersionedFile(1);
     private static final Pattern BODY = Pattern.compile("([^\n]*)\n(.*)\n([0-9]{1,18})\n", Pattern.DOTALL);
 
-    static BackupSource createFrom(Settings settings) throws IOException {
+    static BackupSource createFrom(Settings settings, RestoreSource catalog) throws IOException {
         Set<String> hosts = new TreeSet<>();
         for (NodeAddress address : settings.getValue(DaemonSetting.CATALOG_ADDRESSES)) {
             hosts.add(IdentityProviders.isLoopback(address.host()) ? readHostName() : address.host());
         }
         Path dataDirectory =
                 settings.getValue(DaemonSetting.DATA_DIRECTORY).toAbsolutePath().normalize();
-        // The command needs no access to that directory.
-        long copyMillis = Files.isExecutable(dataDirectory) ? DirectoryOrigin.readCopyMillis(dataDirectory) : 0;
+        // The command needs no access to that directory. An unknown origin matches no other backup.
+        long copyMillis = Files.isExecutable(dataDirectory)
+                ? DirectoryOrigin.readCopyMillis(dataDirectory)
+                : catalog.findCopyMillis().orElseGet(System::currentTimeMillis);
         return new BackupSource(hosts, dataDirectory.toString(), copyMillis);
     }
 

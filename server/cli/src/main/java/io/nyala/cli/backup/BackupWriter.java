@@ -41,8 +41,15 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
                 throw new NyalaException(
                         SqlState.OBJECT_IN_USE, "another backup is being written to " + directory.root());
             }
-            BackupSource source = BackupSource.createFrom(settings);
-            BackupCopier.Result result = copyFiles(verifiesExistingFiles);
+            BackupSource source;
+            BackupCopier.Result result;
+            try (NettyTransport transport = NettyTransport.start(
+                    NetworkConfig.createFrom(settings).transport().withPort(0))) {
+                RestoreSource restoreSource =
+                        new RestoreSource(transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
+                result = copyFiles(transport, restoreSource, verifiesExistingFiles);
+                source = BackupSource.createFrom(settings, restoreSource);
+            }
             List<Integer> numbers = directory.listBackupNumbers();
             int number = numbers.isEmpty() ? 1 : numbers.getLast() + 1;
             // An operator may have deleted a damaged archive with this number.
@@ -91,20 +98,16 @@ record BackupWriter(Settings settings, BackupDirectory directory) {
         }
     }
 
-    private BackupCopier.Result copyFiles(boolean verifiesExistingFiles) throws IOException {
-        try (NettyTransport transport = NettyTransport.start(
-                        NetworkConfig.createFrom(settings).transport().withPort(0));
-                MembershipClient membership = new MembershipClient(
-                        transport,
-                        MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)),
-                        new ReadOnlyViewStore(new FileViewStore(
-                                settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve(FileViewStore.FILE_NAME),
-                                "")))) {
+    private BackupCopier.Result copyFiles(
+            RpcTransport transport, RestoreSource restoreSource, boolean verifiesExistingFiles) throws IOException {
+        try (MembershipClient membership = new MembershipClient(
+                transport,
+                MembershipConfig.forObserver(settings.getValue(DaemonSetting.HEALTH_ADDRESS)),
+                new ReadOnlyViewStore(new FileViewStore(
+                        settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve(FileViewStore.FILE_NAME), "")))) {
             membership.start();
             new BackupRetention(directory).checkOwner(fetchState(transport));
             AtomicLong printNanos = new AtomicLong(System.nanoTime());
-            RestoreSource restoreSource =
-                    new RestoreSource(transport, settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
             return new BackupCopier(transport, membership::getView, restoreSource, directory, verifiesExistingFiles)
                     .copyFiles(() -> fetchState(transport), (copiedBytes, totalBytes) -> {
                         if (System.nanoTime() - printNanos.get() > PROGRESS_INTERVAL.toNanos()) {

@@ -259,8 +259,24 @@ class BackupDirectoryTest {
         waitUntil(
                 "a copy is later than the resolution of DirectoryOrigin",
                 () -> Instant.now().isAfter(startTime.toInstant().plusSeconds(5)));
+        Path remoteConfig = Files.writeString(
+                root.resolve("remote.conf"),
+                Files.readString(Backups.getConfig(source))
+                        .replace(
+                                dataDirectory.toString(), root.resolve("absent").toString()));
+        Backups remoteBackups = new Backups(root.resolve("remote"));
+        Runnable remoteBackup = () -> CommandRun.executeCommand(
+                        "backup", "create", "--config", remoteConfig, "--keep", 1, remoteBackups.directory())
+                .checkSuccess();
         try {
+            remoteBackup.run();
             List<Path> originalPaths = backUpAndStartClone(false);
+            remoteBackup.run();
+            remoteBackup.run();
+            assertThat(remoteBackups.listFiles("metadata"))
+                    .as("the backups of a machine without the data directory")
+                    .extracting(path -> path.getFileName().toString())
+                    .containsExactly("1", "3");
             backups.createBackup(source, "--keep", 1).checkSuccess();
             backups.createBackup(source, "--keep", 1).checkSuccess();
 
@@ -338,6 +354,20 @@ class BackupDirectoryTest {
         }
         source.nodes().startAllNodes();
         source.query("DROP TABLE orders");
+    }
+
+    @Test
+    void repeatedRestoreReplacesThePinOfAnInterruptedOne() throws Exception {
+        backups.createBackup(source).checkSuccess();
+        Path dataDirectory = root.resolve("replica");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            CommandRun.executeCommand("backup", "restore", "--data-directory", dataDirectory, backups.directory())
+                    .checkSuccess();
+            // The seed is the last step of the command.
+            Files.delete(dataDirectory.resolve(CatalogServer.DIRECTORY_NAME).resolve(CatalogServer.SEED_FILE_NAME));
+        }
+
+        assertThat(backups.listFiles("restores")).hasSize(1);
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.nyala.rpc.ClusterIdentity;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.storage.local.StorageDirectories;
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +13,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens a data directory without a cluster. StorageDirectoriesTest has the other cases, but its module lacks KnownBug. */
+/** Opens a data directory without a cluster. StorageDirectoriesTest has the other cases. */
 class ForeignDiskTest {
     private static final long OWN_CLUSTER_ID = 1;
     private static final long FOREIGN_CLUSTER_ID = 2;
 
     @Test
-    @KnownBug(id = "operations-1200", failure = "the error of the start with the foreign disk")
     void foreignDiskWithoutAnOwnerIsRefusedAtTheFirstStartAfterAnUpgrade(@TempDir Path root) throws IOException {
         createReplica(root, OWN_CLUSTER_ID);
         openDataDirectory(root);
@@ -31,7 +29,6 @@ class ForeignDiskTest {
     }
 
     @Test
-    @KnownBug(id = "operations-1200", failure = "the error of the start with the foreign disk")
     void foreignDiskWithoutAnOwnerIsRefusedAtTheFirstStartAfterAMove(@TempDir Path root) throws IOException {
         Path oldDirectory = root.resolve("old");
         createReplica(oldDirectory, OWN_CLUSTER_ID);
