@@ -55,3 +55,22 @@ That run has the same disks, settings and messages. A record of the first start 
 **Test.** `FirstStartSimulationTest.repeatedFirstStartWaitsForTheConfiguredNumberOfWorkers`. It is the expected failure of `KnownRecoveryBugsTest` with the setting.
 
 **Cost.** None by default. With the setting, a new cluster does not serve while one of its machines is missing, and says so.
+
+## Fourth fix: `bootstrap` starts one cluster
+
+The third fix dismissed a record outside the data directory, because it would also refuse a deliberate new cluster. But the documented first start writes a password file, and deletes it afterwards, so a deliberate one has a newer file.
+
+Once its log names witnesses, a replica with the setting records the SHA-256 of its seed and the modification time of `admin-password-file` (`BootstrapRecord`). It then ignores `bootstrap`, also as a flag, beside that seed, or beside an empty directory and that file.
+The record is written to each of three directories that the replica can write: the parent of the data directory, that of the password file, and the `RuntimeDirectory` of the unit. The last covers the boot in which a configuration file counts. It was not tried under systemd.
+
+| Valid start | Why it is still permitted |
+|---|---|
+| After a crash before the first witnesses | There is no record yet |
+| A restore into the same directories, with `bootstrap` for a read-only backup | Its seed is another one |
+| A new cluster at the same paths, by the deployment guide | Its password file is new |
+
+**Cost.** A script that empties the data directories and starts again with the same password file now waits, and the log names `touch` as the remedy. One small file in up to three directories. Commits do not wait for the record, since a blocked directory must not stop them.
+
+**What remains.** All records are lost with the data, as in an image of the whole machine or a container without other volumes, or the password file is written anew at each start. Every byte that the replica can read is then as at the first start.
+
+**Test.** `FirstStartTest.forgottenBootstrapStartsNoSecondClusterOnEmptyDisks` fails without the check; `CatalogNodeTest` has each directory and the valid starts. The original script exits with 0. One earlier run of it timed out in its set-up, beside a rebuild.

@@ -10,6 +10,11 @@
 
 **Test.** `StorageDirectoriesTest.replicasWithoutAnOwnerInTheDataDirectoryAreUsedUnlessOnlyTheyWereReplaced`, which was written with the fix. The tester's script showed the bug.
 
-**Cost.** An own `files` that was moved to another disk and has also lost its owner needs the operator. At the first start of 0.6, and the first after a move or copy of the data directory, there is no identity to compare. Its `cluster-id` then stands for `files` too.
+**What that left.** At the first start of 0.6, and the first after a move or copy of the data directory, there was no identity to compare, and the disk was adopted.
 
-**Open.** `ForeignDiskTest` shows the adoption after an upgrade and after a move, as a known bug. No known-bug test covers a copy.
+**Second fix.** `files` now needs the same proof as any storage directory: its owner, a `cluster-id` in it, or a recorded identity. Every release that writes a `cluster-id` also writes the owner, as soon as it knows the cluster.
+A data directory without a `cluster-id`, as those of 0.1 and 0.2, is accepted, and its identity is recorded.
+
+**Test.** The two cases of `ForeignDiskTest` failed before it. `replicasWithoutAnOwnerInTheDataDirectoryNeedAnotherProof` replaces the test above, which required the adoption. It has the upgrade from 0.2, a copy and the remedy.
+
+**Cost.** An own `files` that has lost its owner just before such a start needs the operator, who copies `cluster-id` into it.

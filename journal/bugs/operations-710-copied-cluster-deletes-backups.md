@@ -34,3 +34,12 @@ Disks, settings and the backup directory are equal, and both runs have new boot 
 
 **Test.** `keepSparesTheBackupsOfTheOriginalInACopyAtTheSamePaths` and `keepSparesTheBackupsThatAnotherHistoryInTheDirectoryContinues` failed before the fix. The second also shows that restarts do not stop `--keep`.
 `keepSparesTheBackupsOfTheOriginalInAnImageWithTheSameHostsAndPaths` has run B, and is expected to fail.
+
+## Third fix: a command without the data directory
+
+A command that could not read the data directory recorded "no copy" for the original and the clone alike, so the clone's `--keep` deleted the original's backup. It now asks the catalog replicas when their directories were copied, and records the latest time.
+Without an answer, the source matches no other. The test of the copy has this case, which failed before the fix.
+
+**Cost.** One optional field; a replica of 0.5 counts as an original. Such a command waits 10 s for each silent replica.
+
+The block image stays. Unlike a first start, a backup has no input that an operator writes anew for a clone, and a record outside the data directory is part of the image.
