@@ -1,6 +1,7 @@
 package io.nyala.metadata;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -110,12 +111,15 @@ public record FileLocks(List<Change.LockFiles> locks, List<Change.AwaitLock> wai
         return new FileLocks(Stream.concat(locks.stream(), Stream.of(lock)).toList(), others.waits, others.queue);
     }
 
-    public FileLocks addToQueue(Change.LockFiles request) {
+    /** @param keepsPosition whether request takes the position of its write's earlier request, instead of the last one */
+    public FileLocks addToQueue(Change.LockFiles request, boolean keepsPosition) {
         FileLocks others = removeWait(request.writeId());
-        return new FileLocks(
-                locks,
-                others.waits,
-                Stream.concat(others.queue.stream(), Stream.of(request)).toList());
+        List<Change.LockFiles> requests = new ArrayList<>(others.queue);
+        long earlierCount = queue.stream()
+                .takeWhile(earlier -> earlier.writeId() != request.writeId())
+                .count();
+        requests.add(keepsPosition ? (int) earlierCount : requests.size(), request);
+        return new FileLocks(locks, others.waits, List.copyOf(requests));
     }
 
     public FileLocks addWait(Change.AwaitLock wait) {

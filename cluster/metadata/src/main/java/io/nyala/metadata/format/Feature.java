@@ -80,7 +80,9 @@ public enum Feature {
     /** The metadata marks the open writes of temporary tables. */
     TEMPORARY_WRITES(7),
     /** Every worker leaves out an excluded column of an import that the table has. */
-    EXCLUDED_TABLE_COLUMNS(7);
+    EXCLUDED_TABLE_COLUMNS(7),
+    /** A waiter that changes its queued lock request keeps its position. */
+    STABLE_LOCK_QUEUE(7);
 
     private final int level;
 

@@ -213,7 +213,9 @@ public final class MetadataEditor {
                         snapshot.getImportedFiles(record.tableId()).appendEntries(record.entries()));
             case Change.SetExtension set -> new ExtensionEditor(state).setExtension(set);
             case Change.LockFiles lock -> state.fileLocks = state.fileLocks.addLock(lock);
-            case Change.QueueLock queue -> state.fileLocks = state.fileLocks.addToQueue(queue.request());
+            case Change.QueueLock queue ->
+                state.fileLocks =
+                        state.fileLocks.addToQueue(queue.request(), snapshot.hasFeature(Feature.STABLE_LOCK_QUEUE));
             case Change.AwaitLock wait -> state.fileLocks = state.fileLocks.addWait(wait);
             case Change.AddFiles _,
                     Change.DeleteFiles _,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -19,10 +20,15 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** Schedules of DELETE and UPDATE in two sessions on different workers. Ids 1 and 2 share a file, and id 3 has its own. */
 class ConcurrentModificationTest extends ClientTestBase {
+    private static final int PROBED_FILE_COUNT = 100;
+    private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+
     private Connection other;
+    private int probeCount;
 
     @BeforeEach
     void createTable() throws SQLException {
@@ -155,6 +161,23 @@ class ConcurrentModificationTest extends ClientTestBase {
     }
 
     @Test
+    void aWaiterKeepsItsPositionAfterTheDefaultReservationHasExpired() throws Exception {
+        execute("INSERT INTO t SELECT -i, 0, -i FROM generate_series(1, %d) i".formatted(PROBED_FILE_COUNT));
+        execute("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
+        try (Connection prober = openConnection(2, Map.of());
+                Connection later = openConnection(2, Map.of())) {
+            query(prober, "SET lock_timeout = 1");
+            Future<List<String>> first = startQueued("UPDATE t SET n = n + 10", prober);
+            Future<List<String>> second = startBlocked(later, "UPDATE t SET n = n * 2 WHERE id = 1");
+            waitUntil("the reservation has expired", () -> !isFreeFileReserved(prober));
+            execute("ROLLBACK");
+            first.get();
+            second.get();
+        }
+        assertThat(query("SELECT n FROM t WHERE id = 1")).containsExactly("20");
+    }
+
+    @Test
     void aWaitThatHasEndedIsNeitherADeadlockNorInTheQueue() throws SQLException {
         execute("INSERT INTO t VALUES (4, 0, 3)", "BEGIN", "SET LOCAL lock_timeout = 1500");
         execute("UPDATE t SET n = 1 WHERE id = 1", "SAVEPOINT s");
@@ -216,9 +239,44 @@ class ConcurrentModificationTest extends ClientTestBase {
         assertThat(listRows()).containsExactly("1|32", "2|0", "3|0");
     }
 
-    /** Starts sql in the other session, and returns once it has taken its snapshot. */
+    /**
+     * Starts sql in the other session, and returns once its reservation has refused a later request. On an overloaded machine
+     * the reservation can begin and expire between two probes, so sql starts again after QUEUE_TIMEOUT.
+     */
+    private Future<List<String>> startQueued(String sql, Connection prober) throws Exception {
+        while (true) {
+            Future<List<String>> task = startBlocked(sql);
+            long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT.toNanos();
+            while (System.nanoTime() - deadlineNanos < 0) {
+                if (isFreeFileReserved(prober)) {
+                    return task;
+                }
+            }
+            other.unwrap(PGConnection.class).cancelQuery();
+            assertThatThrownBy(task::get).cause().hasFieldOrPropertyWithValue("SQLState", "57014");
+        }
+    }
+
+    /** Each call requests another file, since ROLLBACK releases the lock of the previous call in the background. */
+    private boolean isFreeFileReserved(Connection prober) throws SQLException {
+        try {
+            query(prober, "BEGIN; UPDATE t SET n = 5 WHERE part = " + (-1 - probeCount++ % PROBED_FILE_COUNT));
+            return false;
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).isEqualTo("55P03");
+            return true;
+        } finally {
+            query(prober, "ROLLBACK");
+        }
+    }
+
     private Future<List<String>> startBlocked(String sql) {
-        FutureTask<List<String>> task = new FutureTask<>(() -> query(other, sql));
+        return startBlocked(other, sql);
+    }
+
+    /** Starts sql in session, and returns once it has taken its snapshot. */
+    private Future<List<String>> startBlocked(Connection session, String sql) {
+        FutureTask<List<String>> task = new FutureTask<>(() -> query(session, sql));
         Thread.startVirtualThread(task);
         waitUntil(
                 "the statement has searched its rows",
