@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,7 +21,7 @@ class IndistinguishableRunsTest {
     private static final List<String> IMAGED_NAMES = List.of("catalog-0", "worker-0");
     private static final Duration OBSERVATION_TIME = Duration.ofSeconds(10);
 
-    /** @param messages the sender and type of each message from a node outside SILENT_NAMES, sorted */
+    /** @param messages the sender and type of each message from a node that is not silent, sorted */
     private record Observation(long initialVersion, List<String> messages, int rowCount) {}
 
     /** This is catalog-32. */
@@ -39,8 +40,59 @@ class IndistinguishableRunsTest {
         assertThat(observeStartOfOneMachine(true)).isEqualTo(restart);
     }
 
+    /** This is catalog-1481. */
+    @Test
+    void twoOfFiveWitnessesCannotTellAnOutageFromAPartitionWithAnAcknowledgedCommit() {
+        Observation outage = observeMinorityOfWitnesses(false);
+
+        assertThat(outage.rowCount()).isEqualTo(1);
+        assertThat(observeMinorityOfWitnesses(true)).isEqualTo(outage);
+    }
+
+    /** This is catalog-1482. */
+    @Test
+    void isolatedWitnessesCannotTellThatTheyWereDeclaredPoweredOff() {
+        Observation outage = observeIsolatedWitnesses(false);
+
+        assertThat(outage.rowCount()).isEqualTo(1);
+        assertThat(observeIsolatedWitnesses(true)).isEqualTo(outage);
+    }
+
+    private static Observation observeMinorityOfWitnesses(boolean hasCommit) {
+        try (RecoveryRun run = createRun(5)) {
+            List<String> silentNames = List.of("catalog-0", "worker-2", "worker-3", "worker-4");
+            run.isolateNodes(silentNames);
+            if (hasCommit) {
+                CompletableFuture<?> append = run.workload.startAppend("worker-2", true);
+                run.simulator.runFor(OBSERVATION_TIME);
+                assertThat(append).isCompleted();
+            } else {
+                run.pauseNodes(silentNames);
+                run.simulator.runFor(OBSERVATION_TIME);
+            }
+            return observeRead(run, silentNames, true);
+        }
+    }
+
+    private static Observation observeIsolatedWitnesses(boolean isDeclared) {
+        try (RecoveryRun run = createRun(3)) {
+            List<String> witnessNames = List.of("worker-0", "worker-1");
+            List<String> silentNames = List.of("catalog-0", "worker-2", "health");
+            run.isolateNodes(witnessNames);
+            if (!isDeclared) {
+                run.pauseNodes(silentNames);
+            }
+            run.simulator.runFor(OBSERVATION_TIME);
+            run.declarePoweredOff(isDeclared ? witnessNames : List.of());
+            CompletableFuture<?> append = run.workload.startAppend("worker-2", true);
+            run.simulator.runFor(OBSERVATION_TIME);
+            assertThat(append.state() == Future.State.SUCCESS).isEqualTo(isDeclared);
+            return observeRead(run, silentNames, false);
+        }
+    }
+
     private static Observation observeCommitWithSilentWitnesses(boolean witnessesRead) {
-        try (RecoveryRun run = createRun()) {
+        try (RecoveryRun run = createRun(3)) {
             long writeId = run.beginWrite("worker-0");
             run.addPartition(
                     "from " + SILENT_NAMES,
@@ -50,17 +102,17 @@ class IndistinguishableRunsTest {
             run.isolateNodes(SILENT_NAMES);
             if (!witnessesRead) {
                 run.pauseNodes(SILENT_NAMES);
-                return observeRead(run);
+                return observeRead(run, SILENT_NAMES, false);
             }
             CompletableFuture<MetadataSnapshot> read = run.workload.startRead(SILENT_NAMES.getFirst());
-            Observation observation = observeRead(run);
+            Observation observation = observeRead(run, SILENT_NAMES, false);
             assertThat(RecoveryWorkload.listRows(read.resultNow())).hasSize(2);
             return observation;
         }
     }
 
     private static Observation observeStartOfOneMachine(boolean hasGrown) {
-        try (RecoveryRun run = createRun()) {
+        try (RecoveryRun run = createRun(3)) {
             SingleWitnessSimulationTest.reduceToOneWitness(run);
             run.saveDisks();
             if (hasGrown) {
@@ -78,29 +130,29 @@ class IndistinguishableRunsTest {
             run.cluster.membership.replaceDisk("worker-0", List.of());
             run.cluster.membership.startHealthService();
             run.startNodes(IMAGED_NAMES);
-            return observeRead(run);
+            return observeRead(run, SILENT_NAMES, false);
         }
     }
 
     /** Delays are constant, because the silent nodes would otherwise change them through the shared random generator. */
-    private static RecoveryRun createRun() {
-        RecoveryRun run = new RecoveryRun(1, 1, 3, FenceRule.ALL);
+    private static RecoveryRun createRun(int workerCount) {
+        RecoveryRun run = new RecoveryRun(1, 1, workerCount, FenceRule.ALL);
         run.cluster.network.setConditions(Duration.ofNanos(1), 0);
         return run;
     }
 
-    private static Observation observeRead(RecoveryRun run) {
+    private static Observation observeRead(RecoveryRun run, List<String> silentNames, boolean allowsStaleRead) {
         long initialVersion = run.cluster.getService("worker-0").getSnapshot().getVersion();
         List<String> messages = new ArrayList<>();
         run.cluster.network.setMessageDelays((messageType, connection) -> {
-            if (!SILENT_NAMES.contains(connection.getPeer().name())) {
+            if (!silentNames.contains(connection.getPeer().name())) {
                 messages.add(connection.getPeer().name() + " " + messageType);
             }
             return Duration.ZERO;
         });
         run.simulator.runFor(OBSERVATION_TIME);
         CompletableFuture<MetadataSnapshot> read =
-                run.cluster.getService("worker-0").getFencedSnapshot(0, false);
+                run.cluster.getService("worker-0").getFencedSnapshot(0, allowsStaleRead);
         run.simulator.runFor(OBSERVATION_TIME);
         assertThat(messages).isNotEmpty();
         return new Observation(

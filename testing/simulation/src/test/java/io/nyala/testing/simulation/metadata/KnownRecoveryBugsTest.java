@@ -69,6 +69,29 @@ class KnownRecoveryBugsTest {
     }
 
     @Test
+    @KnownBug(id = "catalog-1481", failure = "a read on the remaining witnesses")
+    void twoOfFiveWitnessesReadWithoutTheCatalog() {
+        RecoveryRun.assertNoViolation(1, 5, run -> {
+            run.killNodes(List.of("catalog-0", "worker-2", "worker-3", "worker-4"));
+            assertThat(run.waitFor(run.workload.startRead("worker-0")))
+                    .as("a read on the remaining witnesses")
+                    .isTrue();
+        });
+    }
+
+    @Test
+    @KnownBug(id = "catalog-1482", failure = "without the acknowledged")
+    void runningWitnessesThatWereDeclaredPoweredOffMissNoCommit() {
+        RecoveryRun.assertNoViolation(1, 3, run -> {
+            List<String> isolatedNames = List.of("worker-0", "worker-1");
+            run.isolateNodes(isolatedNames);
+            assertThat(OverrideSimulationTest.overrideAndCommit(run, isolatedNames, "worker-2"))
+                    .isTrue();
+            run.waitFor(run.workload.startRead("worker-0"));
+        });
+    }
+
+    @Test
     @KnownBug(id = "catalog-32", failure = "the rows on the catalog's side")
     void laterQueryOfAnotherSessionSeesACommitThatWasReadBehindAPartition() {
         RecoveryRun.assertNoViolation(3, 3, run -> {

@@ -69,6 +69,27 @@ class OverrideSimulationTest {
         }
     }
 
+    @Test
+    void allFormerWitnessesWaitWithAnOldDiskOfTheOnlyReplica() {
+        RecoveryRun.assertNoViolation(1, 8, run -> {
+            run.simulator.runFor(RECOVERY_TIME);
+            List<String> witnessNames = run.getWitnessNames();
+            run.saveDisks();
+            run.killNodes(witnessNames);
+            assertThat(overrideAndCommit(
+                            run,
+                            witnessNames,
+                            run.listOtherWorkers(witnessNames).getFirst()))
+                    .isTrue();
+            run.killNodes(run.nodeNames);
+            run.replaceDisk("catalog-0", Disk.OLD);
+            run.cluster.membership.startHealthService();
+            run.startNodes(run.cluster.catalog.names);
+            run.startNodes(witnessNames);
+            run.runClients(RECOVERY_TIME.multipliedBy(2));
+        });
+    }
+
     /** Both running workers return with old disks. The lost witnesses restart, and read without the catalog. */
     @ParameterizedTest
     @CsvSource({"4, 2", "5, 3", "6, 4", "7, 5"})
