@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
@@ -177,6 +178,33 @@ class CatalogStorageFaultTest {
             waitUntil(() -> IntStream.range(0, 3)
                     .allMatch(index -> cluster.getCatalog(index).getVersion() >= version));
             assertThat(fetchColumnNames(cluster)).containsExactly("weight", "day");
+        }
+    }
+
+    /** Ratis purges the log after the installation, so a power loss would otherwise leave the follower with neither. */
+    @Test
+    void receivedSnapshotIsSynchronizedBeforeItsInstallation() throws IOException {
+        Path eventFile = directory.resolve("events.jfr");
+        try (TestCluster cluster = new TestCluster(directory, 3);
+                Recording recording = new Recording()) {
+            createPurgedLog(cluster);
+            int leaderIndex = cluster.waitForLeader();
+            int followerIndex = (leaderIndex + 1) % 3;
+            long version = cluster.getCatalog(leaderIndex).getVersion();
+            Path raftDirectory = cluster.getCatalogDirectory(followerIndex).resolve("raft");
+            cluster.stopCatalog(followerIndex);
+            FileTrees.deleteTree(raftDirectory);
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+
+            cluster.startCatalog(followerIndex);
+            waitUntil(() -> cluster.getCatalog(followerIndex).getVersion() >= version);
+            recording.dump(eventFile);
+
+            assertThat(RecordingFile.readAllEvents(eventFile))
+                    .map(event -> String.valueOf(event.getString("path")))
+                    .anyMatch(path ->
+                            path.matches(Pattern.quote(raftDirectory.toString()) + "/[^/]+/tmp/.*" + SNAPSHOT_NAME));
         }
     }
 

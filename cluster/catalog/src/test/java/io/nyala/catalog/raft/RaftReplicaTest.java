@@ -1,13 +1,16 @@
 package io.nyala.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.nyala.catalog.proto.ReplicaStatus;
 import io.nyala.catalog.state.CatalogStore;
 import io.nyala.metadata.Operation;
 import io.nyala.metadata.fence.RecoveryState;
 import io.nyala.metadata.store.BlobSpiller;
+import io.nyala.rpc.NodeAddress;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
 import java.io.IOException;
@@ -15,17 +18,25 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.MetadataProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AutoCloseableLock;
 import org.apache.ratis.util.JavaUtils;
+import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,8 +58,13 @@ class RaftReplicaTest {
     private final Set<Thread> earlierThreads = Thread.getAllStackTraces().keySet();
 
     @BeforeEach
-    void startReplica(@TempDir Path directory) throws IOException {
+    void startLeader(@TempDir Path directory) throws IOException {
         transport = NettyTransport.start(TransportConfig.forLoopback("catalog"));
+        startReplica(directory, List.of(transport.getLocalAddress()));
+        waitUntil(() -> replica.getLeaderTerm() != 0);
+    }
+
+    private void startReplica(Path directory, List<NodeAddress> addresses) throws IOException {
         StorageWatchdog watchdog = new StorageWatchdog(new RaftDirectory(directory.resolve("raft")));
         CatalogStateMachine stateMachine = new CatalogStateMachine(
                 store,
@@ -58,9 +74,13 @@ class RaftReplicaTest {
                 Runnable::run,
                 () -> {});
         replica = new RaftReplica(
-                watchdog, List.of(transport.getLocalAddress()), transport, stateMachine, RecoveryState.RESTARTED, null);
+                watchdog,
+                addresses,
+                transport,
+                stateMachine,
+                RecoveryState.RESTARTED,
+                new PeerFilter(transport.getClusterIdentity(), () -> null, false));
         server = stateMachine.getServer().join();
-        waitUntil(() -> replica.getLeaderTerm() != 0);
     }
 
     @AfterEach
@@ -114,6 +134,53 @@ class RaftReplicaTest {
             waitUntil(() -> !isAnyThreadIn("AwaitToRun$RunnableImpl.run") || isAnyThreadIn("checkAndEvictCache"));
         }
         assertThat(close).succeedsWithin(TIMEOUT);
+    }
+
+    /**
+     * The read lock holds an append between Ratis's check of its term and its change of the log, and admits the requests of this
+     * thread. A candidate whose log lacks the entry must not get a vote if the entry is acknowledged.
+     */
+    @Test
+    void followerNeverBothVotesDuringAnAppendAndAcknowledgesIt(@TempDir Path directory) throws Exception {
+        try (NettyTransport leader = NettyTransport.start(TransportConfig.forLoopback("leader"));
+                NettyTransport third = NettyTransport.start(TransportConfig.forLoopback("third"))) {
+            replica.close();
+            startReplica(
+                    directory, List.of(transport.getLocalAddress(), leader.getLocalAddress(), third.getLocalAddress()));
+            ReplicaStatus status = ReplicaStatus.newBuilder()
+                    .setVoting(true)
+                    .setLastEntryIndex(-1)
+                    .build();
+            replica.compareLogs(Map.of("leader", status, "third", status), _ -> true);
+            RaftRpcRequestProto header = RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf("replica-1").toByteString())
+                    .setReplyId(server.getId().toByteString())
+                    .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftDirectory.GROUP_ID))
+                    .build();
+            AppendEntriesRequestProto entries = RaftLink.createHeartbeat(header, 1).toBuilder()
+                    .addEntries(
+                            LogEntryProto.newBuilder().setTerm(1).setMetadataEntry(MetadataProto.getDefaultInstance()))
+                    .build();
+            RequestVoteRequestProto vote = RequestVoteRequestProto.newBuilder()
+                    .setServerRequest(header)
+                    .setCandidateTerm(2)
+                    .build();
+            FutureTask<?> append =
+                    new FutureTask<>(() -> replica.handleRequest(RaftMessages.APPEND_ENTRIES, entries.toByteArray()));
+            RaftLogBase log =
+                    (RaftLogBase) server.getDivision(RaftDirectory.GROUP_ID).getRaftLog();
+
+            try (AutoCloseableLock _ = log.readLock()) {
+                Thread.ofPlatform().daemon().start(append);
+                waitUntil(() -> isAnyThreadIn("RaftLogBase.writeLock"));
+                assertThatThrownBy(() -> replica.handleRequest(RaftMessages.REQUEST_VOTE, vote.toByteArray()))
+                        .hasMessageContaining("still writing the entries of an earlier request");
+                // This raises the term past the replica's lock, as its own candidacy does.
+                assertThat(server.requestVote(vote).getTerm()).isEqualTo(2);
+            }
+
+            assertThatThrownBy(append::get).hasMessageContaining("has left term 1 during the append");
+        }
     }
 
     private boolean isAnyThreadIn(String methodName) {

@@ -216,6 +216,23 @@ public final class LocalCluster implements AutoCloseable {
         runUnchecked(() -> launcher.killNodes(getNodes(names)));
     }
 
+    /**
+     * Kills the health service, after which every coordinator sees all workers as idle and equally fast. The machine's load then
+     * changes no schedule, except through the latencies that a coordinator has measured in earlier queries.
+     */
+    public void stopLoadReports() {
+        Await.waitUntil(
+                "no worker is marked as slow",
+                () -> executeSql(0, "SELECT name FROM system.nodes WHERE is_slow")
+                        .isEmpty());
+        killNodes(HEALTH);
+        for (String name : getWorkerNames()) {
+            Await.waitUntil(
+                    name + " has lost the health service",
+                    () -> fetchPage(name, "/health").contains("\"health_service_reachable\":false"));
+        }
+    }
+
     /** Sends SIGTERM, and returns when the processes have drained and ended. */
     public void stopNodes(String... names) {
         runUnchecked(() -> launcher.stopNodes(getNodes(names)));

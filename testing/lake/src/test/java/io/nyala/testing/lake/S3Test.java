@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,23 +67,24 @@ class S3Test extends S3TestBase {
         assertFails(formatQuery("e"), "58P01").hasMessageContaining("s3://lake/" + getKey("e/0.parquet"));
     }
 
-    /** A stalled worker gives up its files, so each attempt uses a new table. */
     @Test
-    void everyCoordinatorReadsAFileOnTheWorkerThatHasCachedIt() {
-        AtomicInteger tableCount = new AtomicInteger();
-        Await.waitUntil("a table that is downloaded only once", () -> {
-            String name = "e" + tableCount.incrementAndGet();
-            List<String> expected = createTable(name, 20, 10_000);
+    void everyCoordinatorReadsAFileOnTheWorkerThatHasCachedIt() throws Exception {
+        List<String> expected = createTable("e", 20, 10_000);
+        // A worker that is ten times as slow as another gives up its files.
+        cluster.stopLoadReports();
+        try {
             Set<Double> cachedByteCounts = new HashSet<>();
             for (int workerIndex = 0; workerIndex < WORKER_COUNT; workerIndex++) {
                 connection.close();
                 connection = cluster.openConnection(workerIndex);
                 execute("SET query_cache = off; SET hedging = off; SET search_path = " + schemaName);
-                assertThat(queryRows(formatQuery(name))).isEqualTo(expected);
+                assertThat(queryRows(formatQuery("e"))).isEqualTo(expected);
                 cachedByteCounts.add(sumMetric("nyala_external_cache_bytes"));
             }
-            return cachedByteCounts.size() == 1;
-        });
+            assertThat(cachedByteCounts).as("the cached bytes after each query").hasSize(1);
+        } finally {
+            cluster.startAllNodes();
+        }
     }
 
     @Test

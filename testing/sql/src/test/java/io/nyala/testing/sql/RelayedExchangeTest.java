@@ -2,7 +2,6 @@ package io.nyala.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -31,6 +30,7 @@ class RelayedExchangeTest {
                 0,
                 "CREATE TABLE payments PARTITIONED BY (part) AS SELECT id - 1000 AS account_id, (id + copy * 7) % 300 AS part"
                         + " FROM generate_series(1, 5990) id, generate_series(1, 3) copy");
+        cluster.stopLoadReports();
     }
 
     @AfterAll
@@ -38,24 +38,26 @@ class RelayedExchangeTest {
         cluster.close();
     }
 
-    /** On a loaded machine the scheduler may choose too few workers for relays, so the query repeats until it has used them. */
+    /** Each case has its own coordinator, since the latencies of an earlier query can leave too few senders for relays. */
     @ParameterizedTest
-    @CsvSource({"JOIN, 14970", "LEFT JOIN, 17970", "FULL JOIN, 17980"})
-    void relayedRowsAreJoinedOnce(String joinKeywords, String expectedCount) throws SQLException {
-        try (Connection connection = cluster.openConnection(1)) {
+    @CsvSource({
+        "1, off, JOIN, 14970", "2, off, LEFT JOIN, 17970", "3, off, FULL JOIN, 17980",
+        "4, on, JOIN, 14970", "5, on, LEFT JOIN, 17970", "6, on, FULL JOIN, 17980"
+    })
+    void relayedRowsAreJoinedOnce(int workerIndex, String hedging, String joinKeywords, String expectedCount)
+            throws SQLException {
+        try (Connection connection = cluster.openConnection(workerIndex)) {
             LocalCluster.executeSql(
                     connection,
-                    "SET query_cache = off; SET hedging = off; SET node_opening_micros = 0;"
+                    "SET query_cache = off; SET hedging = %s; SET node_opening_micros = 0;".formatted(hedging)
                             + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs,replicate_scans'");
             double initialBytes = sumRelayedBytes();
-            Await.waitUntil("a relay has forwarded rows", () -> {
-                assertThat(LocalCluster.executeSql(
-                                connection,
-                                "SELECT count(*), sum(id + account_id) FROM payments %s accounts ON account_id = id"
-                                        .formatted(joinKeywords)))
-                        .containsExactly(List.of(expectedCount, Long.toString(3L * 4990 * 4991)));
-                return sumRelayedBytes() > initialBytes;
-            });
+            assertThat(LocalCluster.executeSql(
+                            connection,
+                            "SELECT count(*), sum(id + account_id) FROM payments %s accounts ON account_id = id"
+                                    .formatted(joinKeywords)))
+                    .containsExactly(List.of(expectedCount, Long.toString(3L * 4990 * 4991)));
+            assertThat(sumRelayedBytes()).as("the relayed bytes").isGreaterThan(initialBytes);
         }
     }
 

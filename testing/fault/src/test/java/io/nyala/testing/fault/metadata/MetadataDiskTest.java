@@ -13,7 +13,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,18 +55,36 @@ class MetadataDiskTest {
                         .hasFieldOrPropertyWithValue("SQLState", "57P03")
                         .hasMessageContaining("the disk of its data directory does not answer");
 
-                try (Connection other = cluster.openConnection(0);
-                        Statement statement = other.createStatement()) {
-                    // The statement's own wait for a worker that lacks its commit is 60 s.
-                    statement.execute("SET statement_timeout = '50s'");
-                    statement.execute("CREATE INDEX ON trips (km)");
-                    assertThat((Throwable) statement.getWarnings())
-                            .as("the notice of an unfinished wait")
-                            .isNull();
-                }
+                assertThat((Throwable) createIndex("trips (km)"))
+                        .as("the notice of an unfinished wait")
+                        .isNull();
             } finally {
                 Files.delete(trigger);
             }
+        }
+    }
+
+    @Test
+    void indexIsBuiltAlthoughADiskBlocksDuringTheBuild() throws Exception {
+        // Each file of this size has its own first supplier of postings, so worker-3 is that of some.
+        cluster.executeSql(
+                0,
+                "CREATE TABLE parcels PARTITIONED BY (depot) AS SELECT id, id % 40 AS depot FROM generate_series(1, 400000) id");
+        Path dataDirectory = cluster.getDataDirectory("worker-3");
+        Path derivedDirectory = Files.createDirectories(dataDirectory.resolve("derived"));
+        Path derivedTrigger = Files.createFile(derivedDirectory.resolve("block-writes"));
+        Path metadataTrigger = dataDirectory.resolve("metadata/block-writes");
+        try {
+            FutureTask<?> creation = new FutureTask<>(() -> createIndex("parcels (id)"));
+            Thread.startVirtualThread(creation);
+            Await.waitUntil("the build is blocked", () -> Files.exists(derivedDirectory.resolve("has-blocked")));
+            Files.createFile(metadataTrigger);
+            cluster.executeSql(0, "INSERT INTO trips VALUES (5)");
+
+            assertThat(creation.get()).as("the notice of an unfinished wait").isNull();
+        } finally {
+            Files.delete(derivedTrigger);
+            Files.deleteIfExists(metadataTrigger);
         }
     }
 
@@ -76,6 +98,17 @@ class MetadataDiskTest {
     @KnownBug(id = "operations-709", failure = "the first statement after the corruption", isIntermittent = true)
     void writeWaitsForTheCopyOfACorruptFile() throws Exception {
         assertSuccessAfterCorruption("INSERT INTO trips VALUES (4)");
+    }
+
+    /** Returns the first warning of the statement. */
+    private static @Nullable SQLWarning createIndex(String target) throws SQLException {
+        try (Connection connection = cluster.openConnection(0);
+                Statement statement = connection.createStatement()) {
+            // The statement's own wait for the other workers is 60 s.
+            statement.execute("SET statement_timeout = '50s'");
+            statement.execute("CREATE INDEX ON " + target);
+            return statement.getWarnings();
+        }
     }
 
     private static void assertSuccessAfterCorruption(String sql) throws Exception {

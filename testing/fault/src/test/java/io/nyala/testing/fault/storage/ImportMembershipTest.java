@@ -13,6 +13,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +137,7 @@ class ImportMembershipTest {
                 cluster.nodes().killNodes(cluster.getName(0));
             }
 
-            waitUntil("the source is back", () -> Files.exists(source));
+            waitUntil("the source is back", Duration.ofSeconds(15), () -> Files.exists(source));
 
             // No view marks the killed worker as dead, so only the failed request shows that it has stopped.
             assertThat(importNewFiles(cluster, 1))

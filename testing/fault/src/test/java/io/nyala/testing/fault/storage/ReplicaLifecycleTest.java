@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.nyala.cli.NyalaCommand;
 import io.nyala.common.FileTrees;
 import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.Statement;
@@ -21,6 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Workers that lose their disks, die, join and leave, and files that are merged or dropped. */
 @Timeout(240)
 class ReplicaLifecycleTest {
+    private static final String LOG_FILES = "system.files WHERE schema_name = 'pg_log'";
+    private static final String LOG_QUERY =
+            "SELECT text FROM system.audit_log WHERE text LIKE 'ALTER ROLE%' UNION ALL SELECT text FROM system.query_history WHERE text LIKE 'ALTER ROLE%'";
+
     @TempDir
     Path root;
 
@@ -28,13 +33,23 @@ class ReplicaLifecycleTest {
     void wipingEveryDiskInTurnLosesNoColdFile() throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of())) {
             List<String> expectedSums = cluster.createShipments();
+            waitUntil(
+                    "both system logs have a file",
+                    () -> cluster.query("SELECT count(DISTINCT table_name) FROM " + LOG_FILES)
+                            .equals(List.of("2")));
+            List<String> expectedRecords = cluster.query(LOG_QUERY);
+            assertThat(expectedRecords).hasSize(2);
             for (String name : cluster.nodes().getWorkerNames()) {
                 cluster.nodes().killNodes(name);
                 cluster.nodes().wipeDisk(name);
                 cluster.nodes().startNodes(name);
                 cluster.waitUntilDiskMatchesMetadata(name);
+                waitUntil(
+                        name + " has every file of the system logs",
+                        () -> cluster.listReplicaPaths(name, LOG_FILES).stream().allMatch(Files::exists));
             }
             assertThat(cluster.query(SUM_QUERY)).isEqualTo(expectedSums);
+            assertThat(cluster.query(LOG_QUERY)).containsExactlyInAnyOrderElementsOf(expectedRecords);
 
             cluster.nodes().killNodes(cluster.getName(2));
             cluster.query("INSERT INTO shipments VALUES (0, '', 99)");

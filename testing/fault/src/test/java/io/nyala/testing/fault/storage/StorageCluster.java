@@ -77,7 +77,12 @@ record StorageCluster(LocalCluster nodes) implements AutoCloseable {
 
     /** Returns the paths of the replicas that the metadata assigns to the worker, without those of the system logs. */
     Set<Path> listAssignedFiles(String workerName) throws SQLException {
-        return query("SELECT file_id FROM " + USER_FILES + " WHERE '" + workerName + "' = ANY (replicas)").stream()
+        return listReplicaPaths(workerName, USER_FILES + " WHERE '" + workerName + "' = ANY (replicas)");
+    }
+
+    /** Returns the path on the worker of each file in source, a FROM clause over system.files. */
+    Set<Path> listReplicaPaths(String workerName, String source) throws SQLException {
+        return query("SELECT file_id FROM " + source).stream()
                 .map(id -> getFileDirectory(workerName).resolve(ReplicaDirectory.getFileName(Long.parseLong(id))))
                 .collect(Collectors.toSet());
     }

@@ -9,6 +9,7 @@ import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.testing.simulation.query.ModelQuery.Shape;
 import io.nyala.testing.simulation.query.QueryCluster.Run;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,28 @@ class RestartingWorkersTest {
         cluster.simulator.runFor(Duration.ofSeconds(2));
         assertThat(cluster.membership.getClient(RESTARTED).getConnectedFuture()).isDone();
         assertThat(findRestartedWorker(cluster).slow()).isFalse();
+    }
+
+    /** The peers are silent, so no handshake ends before its timeout of 3 s. */
+    @Test
+    void restartedWorkerOpensConnectionsToAtMost32PeersAtOnce() {
+        QueryCluster cluster = new QueryCluster(1, 80);
+        cluster.network.getProcess(RESTARTED).killProcess();
+        cluster.simulator.runFor(QUERY_TIMEOUT);
+        Set<String> contactedNames = new HashSet<>();
+        cluster.network.addPartition((sender, receiver) -> {
+            if (sender.equals(RESTARTED) && receiver.startsWith("worker-")) {
+                contactedNames.add(receiver);
+            }
+            return (sender.equals(RESTARTED) && receiver.startsWith("worker-"))
+                    || (receiver.equals(RESTARTED) && sender.startsWith("worker-"));
+        });
+        cluster.startWorker(RESTARTED);
+
+        cluster.simulator.runFor(Duration.ofSeconds(2));
+        assertThat(contactedNames).hasSize(32);
+        cluster.simulator.runFor(Duration.ofSeconds(3));
+        assertThat(contactedNames).hasSize(64);
     }
 
     @Test

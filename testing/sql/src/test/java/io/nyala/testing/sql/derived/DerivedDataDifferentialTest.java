@@ -149,8 +149,8 @@ class DerivedDataDifferentialTest extends DerivedDataTestBase {
         }
         assertThat(outcomes).contains("22003").anyMatch(outcome -> outcome.startsWith("["));
         assertThat(execute(
-                        "SELECT min(use_count) > 0, sum(use_count) FILTER (WHERE rollup_name <> 'failing') > %d FROM system.rollups"
-                                .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 4)))
+                        "SELECT min(use_count) > 0, sum(use_count) FILTER (WHERE rollup_name IN ('wide', 'hourly', 'filtered')) > %d FROM system.rollups"
+                                .formatted(ROUND_COUNT * QUERIES_PER_ROUND / 3)))
                 .as(execute("SELECT rollup_name, use_count FROM system.rollups"))
                 .isEqualTo("[[t, t]]");
         assertThat(execute("SELECT min(use_count) > 0 FROM system.indexes")).isEqualTo("[[t]]");
