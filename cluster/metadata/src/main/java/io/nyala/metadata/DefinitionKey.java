@@ -47,7 +47,9 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         /** The policies of other tables that a drop of the relation, schema or role objectId can affect. */
         READING_POLICIES(42),
         /** The rollups or indexes with name on the tables of the schema objectId, whose kind has the tag secondaryId. */
-        TABLE_OBJECT_NAME(43);
+        TABLE_OBJECT_NAME(43),
+        /** The relations in the schema objectId that the role secondaryId owns. Needs Feature.DEPENDENT_KEYS. */
+        OWNED_RELATIONS(50);
 
         private final int tag;
 

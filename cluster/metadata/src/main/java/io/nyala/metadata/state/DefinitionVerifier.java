@@ -91,6 +91,13 @@ final class DefinitionVerifier {
                 Optional.of(hashFields(Dependents.streamTableObjects(snapshot, getKind(key), objectId, key.name())
                         .map(CatalogObject::id)
                         .toList()));
+            case OWNED_RELATIONS ->
+                Optional.of(hashFields(snapshot.getRelations().stream()
+                        .filter(relation ->
+                                relation.getSchemaId() == objectId && relation.getOwnerId() == key.secondaryId())
+                        .map(Relation::getId)
+                        .sorted()
+                        .toList()));
             case ROLE_ATTRIBUTES ->
                 snapshot.findRole(objectId)
                         .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_ATTRIBUTES)));
@@ -159,6 +166,7 @@ final class DefinitionVerifier {
                 "the name of " + getKind(key).getSqlName() + " \"" + key.name() + "\"";
             case CHILD_OBJECTS -> "the " + getKind(key).getSqlName() + " definitions of " + object;
             case RELATION_DEFINITION, OBJECT -> "the definition of " + object;
+            case OWNED_RELATIONS -> "the tables and views of " + object;
             case COMMENTS -> "the comments on " + object;
             case RIGHTS -> "the owner or the privileges of " + object;
             case ROLE, ROLE_ATTRIBUTES, MEMBERSHIP -> "the attributes or the memberships of " + object;

@@ -3,8 +3,10 @@ package io.nyala.coordinator.conflict;
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ReadKey;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.AppendVerifier;
 import io.nyala.metadata.state.ReadVerifier;
@@ -19,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +37,12 @@ public final class ReadSet {
 
     /** Its keys are chosen at the commit, since a later statement may copy the relation or column under its new name. */
     private record NameRemoval(int relationId) implements Entry {}
+
+    /** A GRANT or REVOKE on all relations that the schema has in the committed snapshot base. */
+    private record SchemaGrant(MetadataSnapshot base, int schemaId) implements Entry {}
+
+    /** A change of the default privileges of the role ownerId, in the schemas that schemaFilter accepts. */
+    private record DefaultsChange(int ownerId, IntPredicate schemaFilter) implements Entry {}
 
     private final SequencedSet<Entry> entries = new LinkedHashSet<>();
     private final FirstReads reads = new FirstReads();
@@ -89,6 +98,37 @@ public final class ReadSet {
         keys.forEach(key -> addVerification(ReadVerifier.createVerification(base, key), true));
     }
 
+    /** Records a GRANT or REVOKE on all relations that the schema has in the committed snapshot base. */
+    public void addSchemaGrant(MetadataSnapshot base, int schemaId) {
+        SchemaGrant grant = new SchemaGrant(base, schemaId);
+        listEntries(DefaultsChange.class).forEach(change -> addOwnedRelations(grant, change));
+        entries.add(grant);
+    }
+
+    /** Records a change of the default privileges of the role ownerId on relations, in the schemas that schemaFilter accepts. */
+    public void addDefaultsChange(int ownerId, IntPredicate schemaFilter) {
+        DefaultsChange change = new DefaultsChange(ownerId, schemaFilter);
+        listEntries(SchemaGrant.class).forEach(grant -> addOwnedRelations(grant, change));
+        entries.add(change);
+    }
+
+    /** A relation that is created before the commit would miss both grant and change, which no serial order gives. */
+    private void addOwnedRelations(SchemaGrant grant, DefaultsChange change) {
+        if (change.schemaFilter().test(grant.schemaId()) && grant.base().hasFeature(Feature.DEPENDENT_KEYS)) {
+            addKeys(
+                    grant.base(),
+                    List.of(new DefinitionKey(
+                            DefinitionKey.Aspect.OWNED_RELATIONS, grant.schemaId(), change.ownerId(), "")));
+        }
+    }
+
+    private <T extends Entry> List<T> listEntries(Class<T> entryClass) {
+        return entries.stream()
+                .filter(entryClass::isInstance)
+                .map(entryClass::cast)
+                .toList();
+    }
+
     /** Adds the names, definitions and rights that the statement of change has resolved in base. */
     public void addDefinitionKeys(Change change, MetadataSnapshot base, ActingRoles roles, boolean isTemporary) {
         if (!isTemporary) {
@@ -133,6 +173,7 @@ public final class ReadSet {
                                 ? Stream.of(expectation.verification())
                                 : Stream.empty();
                     case NameRemoval removal -> RemovalChecks.streamMigrationChecks(reads, removal.relationId());
+                    case SchemaGrant _, DefaultsChange _ -> Stream.empty();
                 })
                 .sorted(Comparator.comparing(verification -> verification.key() instanceof ReadKey.Rows
                         || verification.key() instanceof ReadKey.OtherTables))

@@ -36,6 +36,10 @@ public record DefaultPrivilege(int schemaId, Grant grant) {
         return entries;
     }
 
+    public boolean coversSchema(int otherSchemaId) {
+        return schemaId == ALL_SCHEMAS || schemaId == otherSchemaId;
+    }
+
     public static boolean isRoleReferenced(MetadataSnapshot snapshot, int roleId) {
         return snapshot.getRoles().stream()
                 .anyMatch(owner -> listEntries(snapshot, owner).stream()
@@ -63,8 +67,7 @@ public record DefaultPrivilege(int schemaId, Grant grant) {
     public static List<Change> createGrants(
             MetadataSnapshot snapshot, Role owner, int objectId, int parentSchemaId, Set<Privilege> privileges) {
         return listEntries(snapshot, owner).stream()
-                .filter(entry -> (entry.schemaId == ALL_SCHEMAS || entry.schemaId == parentSchemaId)
-                        && privileges.contains(entry.grant.privilege()))
+                .filter(entry -> entry.coversSchema(parentSchemaId) && privileges.contains(entry.grant.privilege()))
                 .<Change>map(entry -> new Change.SetPrivileges(
                         objectId, entry.grant.granteeId(), Set.of(entry.grant.privilege()), true))
                 .toList();

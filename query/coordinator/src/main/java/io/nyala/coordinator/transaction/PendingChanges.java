@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -176,6 +177,16 @@ public final class PendingChanges {
     /** Makes the commit fail unless keys still have the values that they have in committedSnapshot. */
     public void verifyKeys(MetadataSnapshot committedSnapshot, List<DefinitionKey> keys) {
         readSet.addKeys(committedSnapshot, keys);
+    }
+
+    /** See ReadSet.addSchemaGrant. */
+    public void recordSchemaGrant(MetadataSnapshot committedSnapshot, int schemaId) {
+        readSet.addSchemaGrant(committedSnapshot, schemaId);
+    }
+
+    /** See ReadSet.addDefaultsChange. */
+    public void recordDefaultsChange(int ownerId, IntPredicate schemaFilter) {
+        readSet.addDefaultsChange(ownerId, schemaFilter);
     }
 
     /** Makes the commit store record, unless the change at changeIndex is rolled back. */

@@ -36,6 +36,35 @@ class DefinitionConflictTest extends ClientTestBase {
         other.close();
     }
 
+    /** @param concurrentSql runs in another session before the COMMIT */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            @defaults; @all                        | CREATE TABLE @.late (id int) | true
+            @all; @defaults                        | CREATE VIEW @.late AS SELECT 1 | true
+            @all                                   | CREATE TABLE @.late (id int) | false
+            @defaults                              | CREATE TABLE @.late (id int) | false
+            SAVEPOINT s; @all; ROLLBACK TO s; @defaults | CREATE TABLE @.late (id int) | false
+            @defaults; @all; CREATE TABLE own (id int) | CREATE TEMP TABLE late (id int) | false
+            @defaults; @all                        | CREATE ROLE @_other SUPERUSER; SET ROLE @_other; CREATE TABLE @.late (id int) | false
+            """)
+    void newRelationCannotMissBothAGrantOnAllTablesAndNewDefaultPrivileges(
+            String statements, String concurrentSql, boolean isConflict) throws SQLException {
+        execute(
+                "BEGIN",
+                statements
+                        .replace(
+                                "@defaults", "ALTER DEFAULT PRIVILEGES IN SCHEMA @ REVOKE SELECT ON TABLES FROM PUBLIC")
+                        .replace("@all", "REVOKE SELECT ON ALL TABLES IN SCHEMA @ FROM PUBLIC")
+                        .replace("@", schemaName));
+        cluster.executeSql(1, concurrentSql.replace("@", schemaName));
+
+        if (isConflict) {
+            assertFails("COMMIT", "40001").hasMessageContaining("the tables and views of schema");
+        } else {
+            execute("COMMIT");
+        }
+    }
+
     @Test
     void autocommitTruncateIsExecutedAgainAfterASwap() throws IOException, SQLException {
         assertThat(commitAfter("TRUNCATE staging", "INSERT INTO staging VALUES (2, 20, 1); " + SWAP))

@@ -2,7 +2,6 @@ package io.nyala.testing.client;
 
 import static io.nyala.testing.client.PairFixture.SUCCESS;
 import static io.nyala.testing.client.TransactionKind.ADD_COLUMN;
-import static io.nyala.testing.client.TransactionKind.CREATE_TABLE;
 import static io.nyala.testing.client.TransactionKind.DROP_COLUMN;
 import static io.nyala.testing.client.TransactionKind.DROP_NOT_NULL;
 import static io.nyala.testing.client.TransactionKind.GRANT_SELECT;
@@ -12,7 +11,6 @@ import static io.nyala.testing.client.TransactionKind.MOVE_TABLE;
 import static io.nyala.testing.client.TransactionKind.RENAME_COLUMN_TO_X;
 import static io.nyala.testing.client.TransactionKind.RENAME_SCHEMA_TO_C;
 import static io.nyala.testing.client.TransactionKind.RENAME_TABLE;
-import static io.nyala.testing.client.TransactionKind.REVOKE_FROM_READER;
 import static io.nyala.testing.client.TransactionKind.SORT_BY;
 import static io.nyala.testing.client.TransactionKind.TAKE_TABLE;
 import static io.nyala.testing.client.TransactionKind.WIDEN_COLUMN;
@@ -177,8 +175,6 @@ class TransactionPairTest {
     @EnumSource
     void twoCommittedTransactionsMatchASerialOrder(TransactionKind first) throws InterruptedException {
         List<Pair> pairs = combineKinds(List.of(first), List.of(TransactionKind.values()));
-        // REVOKE ... ON ALL TABLES applies to the tables of its snapshot, as in PostgreSQL.
-        pairs.remove(new Pair(REVOKE_FROM_READER, CREATE_TABLE));
 
         assertThat(findViolations(pairs, (sessions, pair, violations) -> {
                     Outcome actual = runPair(sessions, pair, true);

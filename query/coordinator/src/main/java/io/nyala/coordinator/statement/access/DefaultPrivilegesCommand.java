@@ -39,6 +39,13 @@ public record DefaultPrivilegesCommand(Statement.AlterDefaultPrivileges alter) i
             } else {
                 entries.addAll(namedEntries);
             }
+            if (alter.grant().target() != Statement.GrantTarget.SCHEMA) {
+                context.getTransaction()
+                        .getPendingChanges()
+                        .recordDefaultsChange(
+                                owner.id(),
+                                schemaId -> namedEntries.stream().anyMatch(entry -> entry.coversSchema(schemaId)));
+            }
             context.addChange(DefaultPrivilege.createChange(owner, List.copyOf(entries)));
         }
         return CommandResult.ofTag(TAG);

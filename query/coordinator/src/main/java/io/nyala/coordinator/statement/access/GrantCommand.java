@@ -58,6 +58,15 @@ public record GrantCommand(Statement.GrantPrivileges grant) implements Command {
                     .flatMap(relation -> changeColumnGrants(relation, privileges, granteeIds))
                     .ifPresent(changes::add);
         }
+        if (grant.target() == Statement.GrantTarget.ALL_TABLES_IN_SCHEMA) {
+            for (QualifiedName name : grant.objects()) {
+                context.getTransaction()
+                        .getPendingChanges()
+                        .recordSchemaGrant(
+                                context.getScope().committedSnapshot(),
+                                catalog.getSchema(name.toString()).id());
+            }
+        }
         context.addChanges(changes);
         return CommandResult.ofTag(tag);
     }
