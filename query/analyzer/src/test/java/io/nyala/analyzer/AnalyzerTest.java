@@ -213,7 +213,8 @@ class AnalyzerTest {
                                         bindings.literalValues(),
                                         bindings.dialect(),
                                         false,
-                                        Map.of())
+                                        Map.of(),
+                                        List.of())
                                 .toBytes()));
         snapshot =
                 snapshot.withUncommitted(List.of(new Change.CreateView(viewId, SCHEMA_ID, name, OWNER_ID, definition)));

@@ -33,13 +33,15 @@ import org.jspecify.annotations.Nullable;
  * @param functionIdsByName the SQL functions that the text calls, by their names as written. A call that the rule of
  *     release 0.5 would not resolve to its function also has an entry under its name with the types of its arguments.
  *     FunctionCalls reads them too
+ * @param rowRelations without bindsRowFields, the columns that a relation had before its first renamed or dropped one
  */
 public record ViewBindings(
         List<BoundRelation> relations,
         Map<TypedText, Object> literalValues,
         ViewDialect dialect,
         boolean bindsRowFields,
-        Map<String, List<Integer>> functionIdsByName) {
+        Map<String, List<Integer>> functionIdsByName,
+        List<BoundRelation> rowRelations) {
     private static final int FORMAT_VERSION = 1;
 
     /** A table or view, and those of its columns that the text uses, under the names that the text knows. */
@@ -74,7 +76,7 @@ public record ViewBindings(
                     isNamed.test(relation.getId()) ? relation.getName() : "",
                     columnNames));
         }
-        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT, true, functionIdsByName);
+        return new ViewBindings(relations, literalValues, ViewDialect.CURRENT, true, functionIdsByName, List.of());
     }
 
     /** A view stored without bindings blocks the renaming of its dependencies, so their current names are its own. */
@@ -86,7 +88,8 @@ public record ViewBindings(
                     Map.of(),
                     ViewDialect.INITIAL,
                     false,
-                    Map.of());
+                    Map.of(),
+                    List.of());
         }
         return decodeBindings(
                 "view \"" + view.getName() + "\"", view.getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY));
@@ -102,15 +105,27 @@ public record ViewBindings(
                             .formatted(description, version, FORMAT_VERSION));
         }
         return new ViewBindings(
-                reader.readList(() -> new BoundRelation(
-                        reader.readInt(),
-                        reader.readString(),
-                        reader.readString(),
-                        reader.readMap(reader::readInt, reader::readString))),
+                readRelations(reader),
                 readLiteralValues(reader),
                 reader.isAtEnd() ? ViewDialect.FIRST_BOUND : new ViewDialect(reader.readInt()),
                 !reader.isAtEnd() && reader.readBoolean(),
-                reader.isAtEnd() ? Map.of() : reader.readMap(reader::readString, reader::readInts));
+                reader.isAtEnd() ? Map.of() : reader.readMap(reader::readString, reader::readInts),
+                reader.isAtEnd() ? List.of() : readRelations(reader));
+    }
+
+    private static List<BoundRelation> readRelations(BinaryReader reader) {
+        return reader.readList(() -> new BoundRelation(
+                reader.readInt(),
+                reader.readString(),
+                reader.readString(),
+                reader.readMap(reader::readInt, reader::readString)));
+    }
+
+    private static void writeRelations(BinaryWriter writer, List<BoundRelation> relations) {
+        writer.writeFields(relations.size());
+        for (BoundRelation relation : relations) {
+            writer.writeFields(relation.relationId, relation.schemaName, relation.name, relation.columnNamesById);
+        }
     }
 
     static Map<TypedText, Object> readLiteralValues(BinaryReader reader) {
@@ -125,13 +140,29 @@ public record ViewBindings(
     }
 
     public ByteString toBytes() {
-        BinaryWriter writer = new BinaryWriter().writeFields(FORMAT_VERSION, relations.size());
-        for (BoundRelation relation : relations) {
-            writer.writeFields(relation.relationId, relation.schemaName, relation.name, relation.columnNamesById);
-        }
+        BinaryWriter writer = new BinaryWriter().writeFields(FORMAT_VERSION);
+        writeRelations(writer, relations);
         writeLiteralValues(writer, literalValues);
         writer.writeFields(dialect.version(), bindsRowFields);
-        return (functionIdsByName.isEmpty() ? writer : writer.writeFields(functionIdsByName)).toBytes();
+        if (!functionIdsByName.isEmpty() || !rowRelations.isEmpty()) {
+            writer.writeFields(functionIdsByName);
+        }
+        if (!rowRelations.isEmpty()) {
+            writeRelations(writer, rowRelations);
+        }
+        return writer.toBytes();
+    }
+
+    /** Returns these bindings with the current columns of relation in rowRelations, unless they already bind its row fields. */
+    public ViewBindings addRowRelation(Relation relation) {
+        if (bindsRowFields || rowRelations.stream().anyMatch(row -> row.relationId == relation.getId())) {
+            return this;
+        }
+        Map<Integer, String> columnNames = new TreeMap<>();
+        relation.getColumns().forEach(column -> columnNames.put(column.id(), column.name()));
+        List<BoundRelation> rows = new ArrayList<>(rowRelations);
+        rows.add(new BoundRelation(relation.getId(), "", "", columnNames));
+        return new ViewBindings(relations, literalValues, dialect, false, functionIdsByName, rows);
     }
 
     public @Nullable BoundRelation findRelation(String schemaName, String name) {

@@ -93,11 +93,13 @@ public final class ViewExpansion {
 
     /** Like bindRelationFields for the fields of a whole row. They are unchanged if the view has no record of them. */
     public List<Field> bindRecordFields(RelationRows.RelationRow row, List<Field> currentFields) {
-        return bindings.relations().stream()
-                .filter(relation -> relation.relationId() == row.relationId()
-                        && (bindings.bindsRowFields() || wholeRowRelationIds.contains(row.relationId())))
-                .findFirst()
-                .map(relation -> bindRelationFields(relation, currentFields))
-                .orElse(currentFields);
+        return (bindings.bindsRowFields() || wholeRowRelationIds.contains(row.relationId())
+                        ? bindings.relations()
+                        : bindings.rowRelations())
+                .stream()
+                        .filter(relation -> relation.relationId() == row.relationId())
+                        .findFirst()
+                        .map(relation -> bindRelationFields(relation, currentFields))
+                        .orElse(currentFields);
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
@@ -10,34 +9,86 @@ import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** Upgrades the views that earlier releases stored as text alone, which a rename of their dependencies would break. */
+/** Upgrades the views that earlier releases stored as text alone or without their row fields, which a rename would break. */
 final class UnboundViews {
     private UnboundViews() {}
 
-    /** Returns changes, preceded by those that bind the unbound views whose dependencies they rename. */
+    /** Returns changes, preceded by those that bind the names which they remove in the views that lack a record of them. */
     static List<? extends Change> bindBeforeRenames(
             Supplier<MetadataSnapshot> snapshotSupplier, List<? extends Change> changes) {
-        if (changes.stream().noneMatch(UnboundViews::isRename)) {
+        if (changes.stream().noneMatch(change -> isRename(change) || removesColumnName(change))) {
             return changes;
         }
         MetadataSnapshot snapshot = snapshotSupplier.get();
-        List<Change> allChanges = new ArrayList<>();
-        for (Relation relation : snapshot.getRelations()) {
-            if (relation instanceof ViewMetadata view
-                    && !view.hasBindings()
-                    && changes.stream().anyMatch(change -> renamesDependency(snapshot, change, view))) {
-                allChanges.add(new Change.SetExtension(
-                        view.getId(),
-                        Extension.VIEW_RESOLVED_QUERY.getTag(),
-                        ViewBindings.readBindings(snapshot, view).toBytes(),
-                        ByteString.EMPTY));
+        List<ViewMetadata> views = snapshot.getRelations().stream()
+                .filter(ViewMetadata.class::isInstance)
+                .map(ViewMetadata.class::cast)
+                .toList();
+        Map<Integer, ViewBindings> bindingsByViewId = new TreeMap<>();
+        for (ViewMetadata view : views) {
+            if (!view.hasBindings() && changes.stream().anyMatch(change -> renamesDependency(snapshot, change, view))) {
+                bindingsByViewId.put(view.getId(), ViewBindings.readBindings(snapshot, view));
             }
         }
+        for (Change change : changes) {
+            findRelationWithRemovedName(snapshot, change).ifPresent(relation -> {
+                for (ViewMetadata view : listIndirectReaders(views, relation.getId())) {
+                    ViewBindings bindings = Objects.requireNonNullElseGet(
+                            bindingsByViewId.get(view.getId()), () -> ViewBindings.readBindings(snapshot, view));
+                    ViewBindings newBindings = bindings.addRowRelation(relation);
+                    if (!newBindings.rowRelations().equals(bindings.rowRelations())) {
+                        bindingsByViewId.put(view.getId(), newBindings);
+                    }
+                }
+            });
+        }
+        List<Change> allChanges = new ArrayList<>();
+        bindingsByViewId.forEach((viewId, bindings) -> allChanges.add(new Change.SetExtension(
+                viewId,
+                Extension.VIEW_RESOLVED_QUERY.getTag(),
+                bindings.toBytes(),
+                snapshot.findRelation(viewId).orElseThrow().getExtensions().getValue(Extension.VIEW_RESOLVED_QUERY))));
         allChanges.addAll(changes);
         return allChanges;
+    }
+
+    private static Optional<Relation> findRelationWithRemovedName(MetadataSnapshot snapshot, Change change) {
+        return removesColumnName(change) ? snapshot.findRelation(ChangeTargets.getObjectId(change)) : Optional.empty();
+    }
+
+    private static boolean removesColumnName(Change change) {
+        return change instanceof Change.RenameColumn || change instanceof Change.DropColumn;
+    }
+
+    /** Returns the views that read relationId through another view, which may return its whole row. */
+    private static Set<ViewMetadata> listIndirectReaders(List<ViewMetadata> views, int relationId) {
+        Set<ViewMetadata> readers = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<ViewMetadata> newReaders = listReaders(views, Set.of(relationId));
+        while (!newReaders.isEmpty()) {
+            newReaders = listReaders(
+                    views, newReaders.stream().map(ViewMetadata::getId).collect(Collectors.toSet()));
+            newReaders.removeIf(readers::contains);
+            readers.addAll(newReaders);
+        }
+        return readers;
+    }
+
+    private static List<ViewMetadata> listReaders(List<ViewMetadata> views, Set<Integer> relationIds) {
+        return views.stream()
+                .filter(view -> view.getDefinition().dependencies().stream()
+                        .anyMatch(dependency -> relationIds.contains(dependency.relationId())))
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     private static boolean isRename(Change change) {

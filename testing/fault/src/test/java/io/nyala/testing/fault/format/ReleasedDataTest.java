@@ -356,6 +356,21 @@ class ReleasedDataTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"row-fields/dbed90a.zip", "row-fields/6b86ebf.zip"})
+    void viewsKeepTheFieldsOfAnotherViewsRows(String name, @TempDir Path root) throws IOException, SQLException {
+        extractArchive(RELEASES.resolveSibling(name), root);
+        try (LocalCluster cluster = startOnFreePorts(root);
+                Connection connection = cluster.openConnection(0)) {
+            for (String renaming : List.of("kg TO mass", "cm TO kg")) {
+                LocalCluster.executeSql(connection, "ALTER TABLE parcels RENAME " + renaming);
+            }
+            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
+            assertThat(formatRows(connection, formatRows(connection, "SELECT pg_get_viewdef('weights')")))
+                    .isEqualTo("5\n");
+        }
+    }
+
     /**
      * Whether the release did not record the files that it imported. The archives of later releases hold the
      * imported source, which IMPORT NEW FILES must skip.

@@ -1,0 +1,3 @@
+TABLE weights
+TABLE forwarded_weights
+TABLE joined_weights
