@@ -6,6 +6,7 @@ import static io.nyala.testing.client.ParquetFixtures.writeFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -282,6 +283,19 @@ class ForeignTreeTest extends LoadTestBase {
                 Files.createDirectories(getPath(0, "tree/site=2")).resolve("today"), partition);
         assertLoadSucceeds(getPath(0, "tree"), "--create");
         assertThat(query("TABLE t")).containsExactly("1|2|7");
+    }
+
+    @Test
+    @KnownBug(id = "lake-1484", failure = "the rows of the table without its log")
+    void omitsTheRemovedFilesOfADeltaTableWithoutItsLog() throws Exception {
+        // An overwrite has replaced the first file by the second. Two appends to a plain tree leave the same files.
+        writeId(0, "part-00000-0b5e1c7a-3f42-4d19-9c60-7a1e52d8b403-c000.snappy.parquet", 1);
+        writeId(0, "part-00000-e7d94a26-81bc-4f05-a3d2-5c60f19b7e88-c000.snappy.parquet", 2);
+        execute(formatCreate(""));
+
+        assertThat(query("TABLE created"))
+                .as("the rows of the table without its log")
+                .containsExactly("2");
     }
 
     private String formatImport(String path) {

@@ -3,6 +3,7 @@ package io.nyala.testing.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -170,6 +171,15 @@ class LoadTextTest extends LoadTestBase {
     @Test
     void refusesAControlCharacterInTheHeader() throws Exception {
         assertLoadFails(writeText("a.txt", "code\037city\nOSL\037Oslo\n"), "control character U+001F", "--create");
+    }
+
+    @Test
+    @KnownBug(id = "lake-1483", failure = "the rows of the file without a header")
+    void keepsTheFirstRecordOfTextWithoutAHeader() throws Exception {
+        // Two writers give these bytes: one for a table with the columns anna and berlin, and one for three people.
+        assertLoadSucceeds(writeText("people.csv", "anna,berlin\nkim,oslo\nlee,turku\n"), "--create");
+
+        assertThat(query("TABLE t")).as("the rows of the file without a header").hasSize(3);
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -196,6 +197,24 @@ class SingleSignOnTest {
         try (Connection connection = logIn("t7@freight", token)) {
             assertThat(executeSql(connection, "SELECT current_user FROM shipments"))
                     .containsExactly(List.of("t7@freight"));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "security-1486", failure = "the error of a query after the expiry")
+    void sessionEndsWithItsToken() throws Exception {
+        // With the 60 s by which clocks may differ, the token is valid for 20 s.
+        String token = issuer.signToken(issuer.createClaims("departed", "analysts")
+                .claim("exp", Instant.now().getEpochSecond() - 40));
+        try (Connection session = logIn("departed", token)) {
+            Await.waitUntil(
+                    "the token has expired",
+                    () -> catchThrowable(() -> logIn("departed", token).close()) != null);
+            assertRefused("departed", token, "28P01");
+
+            assertThat(catchThrowable(() -> executeSql(session, "TABLE shipments")))
+                    .as("the error of a query after the expiry")
+                    .isNotNull();
         }
     }
 

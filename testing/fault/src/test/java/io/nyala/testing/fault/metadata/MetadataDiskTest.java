@@ -20,12 +20,16 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Faults of the disk that holds a worker's metadata. */
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class MetadataDiskTest {
     private static LocalCluster cluster;
 
@@ -64,7 +68,9 @@ class MetadataDiskTest {
         }
     }
 
+    /** It precedes the tests that add workers, so that worker-3 holds every file. */
     @Test
+    @Order(1)
     void indexIsBuiltAlthoughADiskBlocksDuringTheBuild() throws Exception {
         // Each file of this size has its own first supplier of postings, so worker-3 is that of some.
         cluster.executeSql(

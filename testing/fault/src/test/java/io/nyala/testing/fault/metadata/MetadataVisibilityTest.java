@@ -2,9 +2,11 @@ package io.nyala.testing.fault.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -236,6 +238,22 @@ class MetadataVisibilityTest {
                 .as("the login of %s", userName)
                 .hasFieldOrPropertyWithValue("SQLState", "57P03")
                 .hasMessageContaining("cannot verify that this worker's metadata is current"));
+    }
+
+    @Test
+    @KnownBug(id = "security-1485", failure = "the error of the login with the former password")
+    void cutOffWorkerRefusesTheFormerPasswordOfASuperuser() throws SQLException {
+        cluster.executeSql(0, "CREATE ROLE operator SUPERUSER LOGIN PASSWORD 'old'");
+        DriverManager.getConnection(cluster.getJdbcUrl(0), "operator", "old").close();
+        cluster.stopNodes("worker-1");
+        cluster.executeSql(1, "ALTER ROLE operator PASSWORD 'new'");
+        cluster.killNodes("catalog-1", "worker-2", "worker-3", "worker-4");
+        cluster.startNodes("worker-1");
+
+        assertThat(catchThrowable(() -> DriverManager.getConnection(cluster.getJdbcUrl(0), "operator", "old")
+                        .close()))
+                .as("the error of the login with the former password")
+                .isNotNull();
     }
 
     private double measureReceivedBytes(String sql) throws SQLException {
