@@ -203,6 +203,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Tests with the shipped defaults](shipped-defaults-in-tests.md)
 - [The state of the correctness work for 0.6](state-of-0.6.md)
 - [A review of the tests that release 0.6 changed](review-of-changed-tests-0.6.md)
+- [Restoring the weak tests](restored-tests.md)
 - [Which errors the history checker accepts without a fault](history-checker-conflicts.md)
 - [The promise check of release 0.5](promise-check-0.5.md)
 - [Following the deployment guide](deployment-check.md)

@@ -33,7 +33,7 @@ Read: `RaftServerProxy`, `StateMachineUpdater`, `SegmentedRaftLogWorker`, `LogSe
 |---|---|
 | A failed start | **Fixed:** the server keeps the lock of its directory until it is closed. If reopening a failed log failed once, every later try ended with "already locked", and the replica stayed out until its process was restarted |
 | A failed log | `notifyLogFailed` is not called when creating a segment fails, but it is at the next write. A dangling link in place of the next segment takes that path without a full disk, so the regression test needs no root |
-| Installing a snapshot | **Fixed, without a test:** Ratis never fsyncs the received file, and then purges the log. After a power loss the replica could have had neither. The state machine now fsyncs it in `pause` |
+| Installing a snapshot | **Fixed:** Ratis never fsyncs the received file, and then purges the log. After a power loss the replica could have had neither. The state machine now fsyncs it in `pause`, which `CatalogStorageFaultTest` checks |
 | Interrupted installations | **Fixed:** each leaves a directory under `tmp`, which nothing deleted |
 | Purging | **Fixed:** Ratis ignores a snapshot request unless an entry follows the latest snapshot. After a bulk commit on an idle catalog the log was therefore not purged. The supervisor now repeats the request |
 | The log's fsync | Synchronous by default, before the flush index rises. No directory is fsynced after a new segment; losing one counts as an older disk |

@@ -20,4 +20,4 @@ today: one that has already written its rows does not depend on the positions of
 The verifications of definitions precede those of rows. The first failure decides the error, and only a conflict of definitions
 lets the server execute a single statement again.
 
-**Checked.** Of 1,089 pairs of concurrent transactions, one matches no serial order: `REVOKE ... ON ALL TABLES` beside `CREATE TABLE`, which is documented.
+**Checked.** Of 1,089 pairs of concurrent transactions, one matches no serial order: `REVOKE ... ON ALL TABLES` beside `CREATE TABLE`, which was documented, and later fixed as [security-1487](bugs/security-1487-new-table-misses-revoke.md).

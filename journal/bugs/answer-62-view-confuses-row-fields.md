@@ -19,4 +19,4 @@ The same tester found three gaps in the printing of such views (load-33): a rena
 without a name (`ViewRowFieldTest.theTableBehindAnotherViewDoesNotHideATableOfTheSameName`). Both tests failed before, and both of the tester's scripts pass.
 
 **Cost.** The bindings of a view end with a flag that earlier releases ignore. A view that one of them defined has no record of the fields that it selects from other views, and
-still finds them by name until `CREATE OR REPLACE VIEW` defines it again.
+found them by name until [answer-1488](answer-1488-earlier-view-finds-row-field-by-name.md).

@@ -7,4 +7,4 @@ Where the file system has no birth time, Java returns the modification time, so 
 
 **Fix.** The directory keeps the last synchronized segment open. Its inode then cannot be reused, and identifies it without any time.
 
-**Test.** `RaftDirectoryTest.directoryIsSynchronizedOncePerSegmentAndNotPerWrite`. It also passed before the fix, on ext4 with birth times; no file system without them was tried.
+**Test.** `RaftDirectoryTest.directoryIsSynchronizedOncePerSegmentAndNotPerWrite`. It also passed before the fix, on ext4 with birth times; no file system without them was tried. `newSegmentNeverGetsTheInodeOfTheSynchronizedOne` checks what replaces them, and fails on ext4 with the fix reverted.

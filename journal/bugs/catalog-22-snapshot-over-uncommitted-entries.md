@@ -12,7 +12,7 @@ snapshot. The uncommitted entries thus stayed below the commit index. Ignoring t
 
 **A related defect, from the source only.** `RaftServerImpl.appendEntriesAsync` checks the term under the server's lock, appends after releasing it, and replies without another check. A follower
 could vote for a shorter log and then acknowledge the former leader's entries. One lock now covers every request that changes the log or may raise the term, and an append that ends in a later term
-is not acknowledged. Ratis has no hook in that window, so this part has no test.
+is not acknowledged. `RaftReplicaTest.followerNeverBothVotesDuringAnAppendAndAcknowledgesIt` holds an append in that window by the log's read lock. It fails without the lock of the vote, and without the check of the term.
 
 **Test.** `LeaderPartitionTest.deposedLeaderInstallsASnapshotWithoutAnAlert`, on real processes, which failed without the truncation.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It answers that it is stalled once a write of its metadata is blocked. That needs a further commit, such as the next one of the system logs.
 
-**Test.** None in the repository. With the tester's script, the statement returned 7 s after that commit.
+**Test.** `MetadataDiskTest.indexIsBuiltAlthoughADiskBlocksDuringTheBuild`, which fails with the fix reverted. With the tester's script, the statement returned 7 s after that commit.
 
 **Cost.** None.
