@@ -6,7 +6,6 @@ import static io.nyala.analyzer.scope.Errors.createError;
 import io.nyala.analyzer.expression.DeferredPlanner;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Clause;
-import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
@@ -44,7 +43,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -232,7 +230,7 @@ public final class JoinAnalyzer {
 
     /**
      * A subquery in the condition is evaluated on the side that it refers to. If one refers to both sides, the whole
-     * condition becomes a filter on the padded side, which then depends on the other.
+     * condition becomes a filter on the padded side, which then depends on the other. FULL has no such side.
      */
     public static PlanNode planOuterJoin(
             Scope scope, JoinKind kind, FromItem left, FromItem right, Expression condition, boolean isLateral) {
@@ -244,11 +242,7 @@ public final class JoinAnalyzer {
             return !Collections.disjoint(columns, left.namespace().getColumns())
                     && !Collections.disjoint(columns, right.namespace().getColumns());
         };
-        if (kind == JoinKind.FULL) {
-            condition = inlineGuards(scope, condition, usesBothSides);
-        }
-        for (Expression placeholder :
-                listGuardedPlaceholders(scope, condition, kind == JoinKind.FULL ? usesBothSides : _ -> false)) {
+        for (Expression placeholder : listGuardedPlaceholders(scope, condition)) {
             Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(placeholder));
             boolean usesLeft = !Collections.disjoint(columns, left.namespace().getColumns());
             (usesLeft ? leftPlaceholders : rightPlaceholders).add(placeholder);
@@ -256,10 +250,19 @@ public final class JoinAnalyzer {
         }
         if (spansBothSides) {
             if (kind == JoinKind.FULL) {
-                throw new NyalaException(
-                        SqlState.FEATURE_NOT_SUPPORTED,
-                        "a subquery, or a volatile operand of several comparisons, that refers to both sides of a FULL"
-                                + " JOIN is not supported in its condition");
+                List<Expression> joinConjuncts = new ArrayList<>();
+                List<Expression> pairConjuncts = new ArrayList<>();
+                for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+                    boolean needsPair =
+                            listGuardedPlaceholders(scope, conjunct).stream().anyMatch(usesBothSides);
+                    (needsPair ? pairConjuncts : joinConjuncts).add(conjunct);
+                }
+                return FullJoinPlanner.planJoin(
+                        scope,
+                        left,
+                        right,
+                        Expressions.combineConjuncts(joinConjuncts),
+                        Expressions.combineConjuncts(pairConjuncts));
             }
             PlanNode padded =
                     DeferredPlanner.planFilter(scope, (kind == JoinKind.LEFT ? right : left).plan(), condition);
@@ -273,45 +276,15 @@ public final class JoinAnalyzer {
                 : new Join(kind, leftPlan, rightPlan, List.of(), condition, null);
     }
 
-    /**
-     * A volatile guard is a shared value only for the sake of its subqueries. One that uses both sides of a FULL JOIN
-     * guards none of them, so the join can evaluate it, provided that it has a single use.
-     */
-    private static Expression inlineGuards(Scope scope, Expression condition, Predicate<Expression> usesBothSides) {
-        Placeholders placeholders = scope.state().getPlaceholders();
-        for (Column column : listPlaceholders(scope, condition)) {
-            if (placeholders.findPending(column) instanceof DeferredExpression.SharedValue shared
-                    && usesBothSides.test(column)
-                    && countUses(condition, column) == 1) {
-                Expression inlined = Expressions.replaceColumns(condition, Map.of(column, shared.value()));
-                if (!placeholders.listPending(List.of(inlined)).contains(column)) {
-                    placeholders.removePending(shared);
-                    return inlineGuards(scope, inlined, usesBothSides);
-                }
-            }
-        }
-        return condition;
-    }
-
-    private static int countUses(Expression expression, Column column) {
-        return expression.equals(column)
-                ? 1
-                : expression.getChildren().stream()
-                        .mapToInt(child -> countUses(child, column))
-                        .sum();
-    }
-
-    /** Returns the placeholders of expression, each within its outermost CASE or COALESCE that isUnsupported does not match. */
-    private static List<Expression> listGuardedPlaceholders(
-            Scope scope, Expression expression, Predicate<Expression> isUnsupported) {
+    /** Returns the placeholders of expression, each within its outermost CASE or COALESCE. */
+    private static List<Expression> listGuardedPlaceholders(Scope scope, Expression expression) {
         if (listPlaceholders(scope, expression).isEmpty()) {
             return List.of();
         }
-        boolean isGuard = expression instanceof Expression.Case || expression instanceof Coalesce;
-        return expression instanceof Column || (isGuard && !isUnsupported.test(expression))
+        return expression instanceof Column || expression instanceof Expression.Case || expression instanceof Coalesce
                 ? List.of(expression)
                 : expression.getChildren().stream()
-                        .flatMap(child -> listGuardedPlaceholders(scope, child, isUnsupported).stream())
+                        .flatMap(child -> listGuardedPlaceholders(scope, child).stream())
                         .toList();
     }
 

@@ -20,7 +20,6 @@ import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.rule.PushPredicates;
 import io.nyala.optimizer.rule.SimplifyOuterJoins;
-import io.nyala.optimizer.tree.ColumnRenamer;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -29,6 +28,7 @@ import io.nyala.optimizer.tree.Predicates;
 import io.nyala.optimizer.tree.SharedPlans;
 import io.nyala.plan.BarrierPruning;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.ColumnRenamer;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKey.NullMatching;
@@ -127,6 +127,11 @@ public final class DecorrelateSubqueries implements OptimizerRule {
 
     private PlanNode decorrelateJoin(DependentJoin join) {
         context.checkCancellation();
+        if (PlanProperties.readsWorkTable(join.left())
+                && PlanProperties.isVolatile(join.left())
+                && isCorrelated(join.right(), join.left())) {
+            return StoredOuterRows.decorrelateJoin(join, allocator, this::decorrelateJoin);
+        }
         Column guard = findGuard(join);
         if (guard != null && (join.kind() == JoinKind.MARK || isCorrelated(join.right(), join.left()))) {
             return decorrelateGuarded(join, guard);
@@ -148,7 +153,7 @@ public final class DecorrelateSubqueries implements OptimizerRule {
     }
 
     private static @Nullable Column findGuard(DependentJoin join) {
-        if (join.kind() == JoinKind.MARK || (join.kind() == JoinKind.SINGLE && canSelectRowsTwice(join.left()))) {
+        if (join.kind() == JoinKind.MARK || join.kind() == JoinKind.SINGLE) {
             for (Expression conjunct : splitConjuncts(join.condition())) {
                 if (conjunct instanceof Column column
                         && join.left().getOutputColumns().contains(column)) {
@@ -159,16 +164,11 @@ public final class DecorrelateSubqueries implements OptimizerRule {
         return null;
     }
 
-    /** The rows of a recursive term cannot be shared, so a volatile guard there would admit other rows in the domain. */
-    private static boolean canSelectRowsTwice(PlanNode outer) {
-        return !PlanProperties.readsWorkTable(outer) || !PlanProperties.isVolatile(outer);
-    }
-
     /** Evaluates the subquery for the distinct outer values of the rows that guard admits, and joins the results back. */
     private PlanNode decorrelateGuarded(DependentJoin join, Column guard) {
         Expression condition = combineConjuncts(
                 Plans.filterList(splitConjuncts(join.condition()), conjunct -> !conjunct.equals(guard)));
-        if (!isCorrelated(join.right(), join.left()) || !canSelectRowsTwice(join.left())) {
+        if (!isCorrelated(join.right(), join.left())) {
             return decorrelateJoin(new DependentJoin(join.kind(), join.left(), join.right(), condition, join.mark()));
         }
         DomainSource source =

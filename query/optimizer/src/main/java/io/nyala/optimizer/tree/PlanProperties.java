@@ -11,6 +11,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.type.Padding;
 import io.nyala.plan.AggregateCall;
+import io.nyala.plan.ColumnRenamer;
 import io.nyala.plan.JoinKey;
 import io.nyala.plan.JoinKind;
 import io.nyala.plan.PlanNode;

@@ -1,16 +1,8 @@
-package io.nyala.optimizer.tree;
-
-import static io.nyala.optimizer.tree.Plans.mapList;
+package io.nyala.plan;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
-import io.nyala.plan.AggregateCall;
-import io.nyala.plan.AsofKey;
-import io.nyala.plan.ColumnAllocator;
-import io.nyala.plan.ExpressionRewrites;
-import io.nyala.plan.JoinKey;
-import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Expand;
@@ -36,9 +28,7 @@ import io.nyala.plan.PlanNode.Values;
 import io.nyala.plan.PlanNode.VirtualScan;
 import io.nyala.plan.PlanNode.Window;
 import io.nyala.plan.PlanNode.WorkTableScan;
-import io.nyala.plan.PlanTraversal;
-import io.nyala.plan.SortKey;
-import io.nyala.plan.WindowCall;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,8 +46,10 @@ public final class ColumnRenamer {
 
     /** Returns a renamer that gives a new id to every column that root defines. Outer references are kept. */
     public static ColumnRenamer createForCopy(PlanNode root, ColumnAllocator allocator) {
-        List<Column> columns = listDefinedColumns(root);
-        return new ColumnRenamer(Plans.zipColumns(columns, Plans.allocateCopies(columns, allocator)));
+        Map<Column, Column> copies = new HashMap<>();
+        listDefinedColumns(root)
+                .forEach(column -> copies.put(column, allocator.allocateColumn(column.name(), column.type())));
+        return new ColumnRenamer(copies);
     }
 
     /** Returns the columns that the nodes of root emit or scan, in an order that depends only on its shape. */
@@ -65,7 +57,7 @@ public final class ColumnRenamer {
         Set<Column> columns = new LinkedHashSet<>();
         PlanTraversal.visitNodes(root, node -> {
             if (node instanceof TableScan scan) {
-                columns.addAll(mapList(scan.columns(), ScanColumn::column));
+                columns.addAll(scan.columns().stream().map(ScanColumn::column).toList());
             }
             switch (node) {
                 case Join join -> Optional.ofNullable(join.mark()).ifPresent(columns::add);
@@ -82,7 +74,7 @@ public final class ColumnRenamer {
     }
 
     public List<Column> renameColumns(List<Column> columns) {
-        return mapList(columns, this::renameColumn);
+        return columns.stream().map(this::renameColumn).toList();
     }
 
     public Expression renameExpression(Expression expression) {
@@ -100,7 +92,9 @@ public final class ColumnRenamer {
             case Unary unary -> renameUnary(unary);
             case TableScan scan ->
                 scan.withColumns(
-                        mapList(scan.columns(), this::renameScanColumn), scan.filter(), renameColumns(scan.outputs()));
+                        scan.columns().stream().map(this::renameScanColumn).toList(),
+                        scan.filter(),
+                        renameColumns(scan.outputs()));
             case VirtualScan scan ->
                 new VirtualScan(scan.table(), renameColumns(scan.outputs()), scan.columnIndexes(), scan.filterHint());
             case Values values -> new Values(renameColumns(values.outputs()), values.rows());
@@ -109,7 +103,7 @@ public final class ColumnRenamer {
                         join.kind(),
                         join.left(),
                         join.right(),
-                        mapList(join.keys(), this::renameJoinKey),
+                        join.keys().stream().map(this::renameJoinKey).toList(),
                         join.condition(),
                         renameNullable(join.mark()),
                         renameAsofKey(join.asofKey()));
@@ -119,7 +113,7 @@ public final class ColumnRenamer {
             case UnionAll union ->
                 new UnionAll(
                         union.inputs(),
-                        mapList(union.inputColumns(), this::renameColumns),
+                        union.inputColumns().stream().map(this::renameColumns).toList(),
                         renameColumns(union.outputs()));
             case RecursiveUnion union ->
                 new RecursiveUnion(
@@ -147,15 +141,17 @@ public final class ColumnRenamer {
             case Unnest unnest ->
                 new Unnest(
                         input,
-                        mapList(
-                                unnest.calls(),
-                                call -> new SetCall(call.name(), call.arguments(), renameColumns(call.outputs()))),
+                        unnest.calls().stream()
+                                .map(call -> new SetCall(call.name(), call.arguments(), renameColumns(call.outputs())))
+                                .toList(),
                         renameNullable(unnest.ordinality()));
             case Aggregate aggregate ->
                 new Aggregate(
                         input,
                         renameColumns(aggregate.keys()),
-                        mapList(aggregate.calls(), this::renameAggregateCall),
+                        aggregate.calls().stream()
+                                .map(this::renameAggregateCall)
+                                .toList(),
                         aggregate.step());
             case Expand expand -> new Expand(input, renameColumns(expand.outputs()), expand.projections());
             case Window window ->
@@ -163,7 +159,7 @@ public final class ColumnRenamer {
                         input,
                         renameColumns(window.partitionBy()),
                         renameSortKeys(window.orderBy()),
-                        mapList(window.calls(), this::renameWindowCall));
+                        window.calls().stream().map(this::renameWindowCall).toList());
             case RankFilter filter ->
                 new RankFilter(
                         input,
@@ -177,7 +173,7 @@ public final class ColumnRenamer {
                 new TableWrite(
                         input,
                         write.tableId(),
-                        mapList(write.columns(), this::renameScanColumn),
+                        write.columns().stream().map(this::renameScanColumn).toList(),
                         write.columnNames(),
                         write.sortColumnIds(),
                         write.boundColumnIds(),
@@ -203,7 +199,9 @@ public final class ColumnRenamer {
     }
 
     private List<SortKey> renameSortKeys(List<SortKey> keys) {
-        return mapList(keys, key -> new SortKey(renameColumn(key.column()), key.isDescending(), key.isNullsFirst()));
+        return keys.stream()
+                .map(key -> new SortKey(renameColumn(key.column()), key.isDescending(), key.isNullsFirst()))
+                .toList();
     }
 
     public AggregateCall renameAggregateCall(AggregateCall call) {
