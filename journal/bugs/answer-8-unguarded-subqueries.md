@@ -19,7 +19,7 @@ The same tester found that the guard was lost in the `ON` of an outer join, behi
 that uses both sides of a `FULL JOIN`.
 
 **A third model tester** saw a volatile guard that uses both sides of a `FULL JOIN` refused with 0A000, since it had become a value that is computed below the join. The join now evaluates it,
-as in `6b86ebf`; answer-61 has what remains. The last two cases of `subquery/guards.slt` fail without that.
+as in `6b86ebf`; [answer-61](answer-61-two-guards-do-not-hold.md) later fixed what remained. The last two cases of `subquery/guards.slt` fail without that.
 
 **Tests.** `subquery/guards.slt`, which also runs on PostgreSQL. Before the fix it did not end, at the recursive case. A model tester's 588
 generated queries all equal PostgreSQL 15's results; `6b86ebf` fails 67 of them.

@@ -74,7 +74,7 @@ final class ModificationGenerator {
         String condition = generateLink(target, source, isUnique) + generateConjunct(columns, 20);
         StringBuilder sql =
                 new StringBuilder("MERGE INTO " + target.sql() + " USING " + source.sql() + " ON " + condition);
-        // Both kinds of NOT MATCHED together make a FULL JOIN, whose condition may have no subquery on both sides.
+        // Both kinds of NOT MATCHED together make a FULL JOIN, for whose condition PostgreSQL needs an equality.
         List<String> matches = new ArrayList<>(List.of("MATCHED", "NOT MATCHED", "NOT MATCHED BY SOURCE")
                 .subList(0, usesPostgres17 && !condition.contains("SELECT") ? 3 : 2));
         do {
