@@ -38,6 +38,8 @@ Each is a patch to a scratch copy of one or two classes, put first on the class 
 | P4, hang | `Attempt` neither watches its connections nor checks the membership | 11 kills | P4 1: a statement ran into the client's timeout of 75 s |
 | P5 | `getFencedSnapshot` fails while no catalog leader is reachable | 3 outages | P5 45 |
 | P6 | `FileResolver.checkFingerprint` accepts every overwrite | 5 freezes | P6 14, P2 86, P3 23 |
+| P1, producers | `AppendBatch` omits its members' sequence records | 7 of all kinds, in 90 s | 7 writes of producers were doubled, so the workload does share commits |
+| P1, abandoned commits | In the same run, a quarter of the sessions delay an append by 6 s and commit it without any check of their client | | 5 writes were doubled beside their reload. With the row above, P1 212, and P6 20 that were not examined |
 
 The first run with the hang passed: in its 25 s the schedule killed only services. A short run proves little.
 

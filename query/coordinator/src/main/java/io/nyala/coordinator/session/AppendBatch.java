@@ -76,7 +76,7 @@ final class AppendBatch {
     /** Returns false if the batch has failed without effect, so that the member of context must commit by itself. */
     boolean awaitCommit(StatementContext context) {
         Session session = context.getSession();
-        session.markCommitUnreported();
+        Runnable markReversal = session.markCommitUnreported();
         try {
             context.awaitResult(commitVersion.handle((_, _) -> true));
         } catch (NyalaException reason) {
@@ -88,7 +88,7 @@ final class AppendBatch {
         }
         OptionalLong version = Futures.awaitResult(commitVersion);
         session.getCatalogCalls().recordWait(batchWaitNanos);
-        version.ifPresent(session.getFence()::recordVersion);
+        version.ifPresentOrElse(session.getFence()::recordVersion, markReversal);
         return version.isPresent();
     }
 

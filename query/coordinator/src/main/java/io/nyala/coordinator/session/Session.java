@@ -252,9 +252,11 @@ public final class Session {
         }
     }
 
-    /** Records that another session may send a commit with this one's rows. */
-    void markCommitUnreported() {
+    /** Records that another session may send a commit with this one's rows. The result reverts that, once the commit has failed without effect. */
+    Runnable markCommitUnreported() {
+        boolean wasUnreported = isCommitUnreported;
         isCommitUnreported = true;
+        return () -> isCommitUnreported = wasUnreported;
     }
 
     /** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */

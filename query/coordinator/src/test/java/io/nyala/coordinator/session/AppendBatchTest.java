@@ -38,8 +38,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Injects failures into the steps of a shared commit. A change of the catalog stands for its rows. */
 @Timeout(60)
 class AppendBatchTest implements UpsertWriter {
-    private static final int TABLE_ID = 20_000;
-    private static final MetadataSnapshot SNAPSHOT = Snapshots.createEmpty()
+    static final int TABLE_ID = 20_000;
+    static final MetadataSnapshot SNAPSHOT = Snapshots.createEmpty()
             .withUncommitted(List.of(new Change.CreateTable(
                     TABLE_ID,
                     Schema.PUBLIC_ID,
@@ -47,7 +47,7 @@ class AppendBatchTest implements UpsertWriter {
                     Role.ADMINISTRATOR_ID,
                     List.of(new Column(1, "a", DataType.INTEGER, false)),
                     List.of())));
-    private static final Role ROLE = new Role(Role.ADMINISTRATOR_ID, "admin", true, true, null, List.of());
+    static final Role ROLE = new Role(Role.ADMINISTRATOR_ID, "admin", true, true, null, List.of());
 
     private final NettyTransport transport = NettyTransport.start(TransportConfig.forLoopback("worker"));
     private final List<Duration> commitTimeouts = new ArrayList<>();
