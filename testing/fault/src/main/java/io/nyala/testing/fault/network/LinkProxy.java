@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Matcher;
@@ -34,6 +35,7 @@ public final class LinkProxy implements AutoCloseable {
     public record Link(String sender, String receiver) {}
 
     private final List<ServerSocket> listeners = new ArrayList<>();
+    private final List<CompletableFuture<Void>> acceptTasks = new ArrayList<>();
     private final List<Link> blockedLinks = new CopyOnWriteArrayList<>();
     private final Map<String, Duration> delaysBySender = new ConcurrentHashMap<>();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -43,7 +45,8 @@ public final class LinkProxy implements AutoCloseable {
             ServerSocket listener = new ServerSocket();
             listeners.add(listener);
             listener.bind(new InetSocketAddress(InetAddress.ofLiteral(PROXY_HOST), entry.getValue()));
-            Thread.startVirtualThread(() -> acceptConnections(listener, entry.getKey()));
+            acceptTasks.add(CompletableFuture.runAsync(
+                    () -> acceptConnections(listener, entry.getKey()), Thread::startVirtualThread));
         }
     }
 
@@ -67,6 +70,8 @@ public final class LinkProxy implements AutoCloseable {
         for (ServerSocket listener : listeners) {
             listener.close();
         }
+        // A listener keeps its port until its thread has left accept.
+        acceptTasks.forEach(CompletableFuture::join);
         for (Socket socket : sockets) {
             socket.close();
         }

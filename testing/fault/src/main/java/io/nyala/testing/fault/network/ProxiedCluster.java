@@ -32,10 +32,12 @@ public record ProxiedCluster(LocalCluster nodes, LinkProxy proxy) implements Aut
                 LocalCluster.start(root, ports, workerCount, catalogReplicaCount, heapBytes, settings), proxy);
     }
 
+    /** The proxy closes before nodes releases the ports, since a reservation does not check the proxy's address. */
     @Override
     public void close() throws IOException {
-        try (proxy) {
-            nodes.close();
+        try (nodes;
+                proxy) {
+            nodes.killAllNodes();
         }
     }
 
