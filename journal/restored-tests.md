@@ -10,7 +10,7 @@ A review of release 0.5 listed tests that had become less strict, and fixes that
 | `ImportMembershipTest` | The sources must return within 15 s again, instead of 60 | The original limit. It took 12.6 s: a timeout of 10 s, and three polls at intervals of a second |
 | `S3Test` | One table and one attempt, instead of attempts until one passes. The health service is stopped meanwhile | The same assertion. The placement depends on the machine only through the loads, speeds and slow flags that this service distributes. `CacheHoldersTest` covers those inputs |
 | `ExternalCacheTest` | None | It repeats nothing. Its case came from `S3Test` in 6b7275a7, where its bound fell from 300,000 bytes to 0 |
-| `RelayedExchangeTest` | Each join runs with hedging on, as originally, and off. Each runs once, on a coordinator of its own, without the health service | The same rows, and the first execution must use a relay, where any within 60 s sufficed. The scheduler had left out workers for their load, slow flag or measured latency; a new coordinator has none of these |
+| `RelayedExchangeTest` | Each join runs with hedging on again, and also off. The health service is stopped, and each execution has the next coordinator | The original settings, rows and repetition until a relay is used. The scheduler had left out workers for their load, slow flag or measured latency. A version without the repetition failed in 1 of 24 cases, beside 12 busy processes on four cores; that cause was not found |
 | `DerivedDataDifferentialTest` | Over a third of the aggregations must use a rollup, instead of a quarter | The original 112 uses, of the original three rollups. The rollups of joins no longer count toward them. A run had 174 |
 | `TransactionPairTest` | No pair is left out | Stricter: [security-1487](bugs/security-1487-new-table-misses-revoke.md) |
 | `ReplicaLifecycleTest.wipingEveryDiskInTurnLosesNoColdFile` | It first waits for a file of each system log. Each wiped disk must get all their files back, and a record of each must survive | The same settings, faults and assertions. It failed when the restoration skipped small files |

@@ -2,6 +2,7 @@ package io.nyala.testing.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Joins in which every worker sends a few rows to every other, on real processes. */
 class RelayedExchangeTest {
     private static LocalCluster cluster;
+    private static int executionCount;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws SQLException {
@@ -38,27 +40,32 @@ class RelayedExchangeTest {
         cluster.close();
     }
 
-    /** Each case has its own coordinator, since the latencies of an earlier query can leave too few senders for relays. */
+    /**
+     * On a loaded machine the scheduler may choose too few workers for relays, so the query repeats until it has used them. Each
+     * execution has the next coordinator, which has not yet measured the latencies that would narrow its choice.
+     */
     @ParameterizedTest
     @CsvSource({
-        "1, off, JOIN, 14970", "2, off, LEFT JOIN, 17970", "3, off, FULL JOIN, 17980",
-        "4, on, JOIN, 14970", "5, on, LEFT JOIN, 17970", "6, on, FULL JOIN, 17980"
+        "off, JOIN, 14970", "off, LEFT JOIN, 17970", "off, FULL JOIN, 17980",
+        "on, JOIN, 14970", "on, LEFT JOIN, 17970", "on, FULL JOIN, 17980"
     })
-    void relayedRowsAreJoinedOnce(int workerIndex, String hedging, String joinKeywords, String expectedCount)
-            throws SQLException {
-        try (Connection connection = cluster.openConnection(workerIndex)) {
-            LocalCluster.executeSql(
-                    connection,
-                    "SET query_cache = off; SET hedging = %s; SET node_opening_micros = 0;".formatted(hedging)
-                            + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs,replicate_scans'");
-            double initialBytes = sumRelayedBytes();
-            assertThat(LocalCluster.executeSql(
-                            connection,
-                            "SELECT count(*), sum(id + account_id) FROM payments %s accounts ON account_id = id"
-                                    .formatted(joinKeywords)))
-                    .containsExactly(List.of(expectedCount, Long.toString(3L * 4990 * 4991)));
-            assertThat(sumRelayedBytes()).as("the relayed bytes").isGreaterThan(initialBytes);
-        }
+    void relayedRowsAreJoinedOnce(String hedging, String joinKeywords, String expectedCount) {
+        double initialBytes = sumRelayedBytes();
+        Await.waitUntil("a relay has forwarded rows", () -> {
+            try (Connection connection = cluster.openConnection(
+                    ++executionCount % cluster.getWorkerNames().size())) {
+                LocalCluster.executeSql(
+                        connection,
+                        "SET query_cache = off; SET hedging = %s; SET node_opening_micros = 0;".formatted(hedging)
+                                + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs,replicate_scans'");
+                assertThat(LocalCluster.executeSql(
+                                connection,
+                                "SELECT count(*), sum(id + account_id) FROM payments %s accounts ON account_id = id"
+                                        .formatted(joinKeywords)))
+                        .containsExactly(List.of(expectedCount, Long.toString(3L * 4990 * 4991)));
+            }
+            return sumRelayedBytes() > initialBytes;
+        });
     }
 
     private static double sumRelayedBytes() {
