@@ -20,6 +20,8 @@ import io.nyala.parser.SourceToken;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
+import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.ColumnRenamer;
 import io.nyala.plan.ExpressionRewrites;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
@@ -155,10 +157,20 @@ public final class ViewPrinter {
         return new QueryPlan(binder.bindPlan(plan.root()), plan.outputs());
     }
 
+    /** Returns the root and the fields of plan, with column ids that depend only on its shape. Each repeated call skips an id. */
+    private static List<?> renumberColumns(QueryPlan plan) {
+        ColumnRenamer renamer = ColumnRenamer.createForCopy(plan.root(), new ColumnAllocator());
+        return List.of(
+                renamer.renamePlan(plan.root()),
+                plan.getFields().stream()
+                        .map(field -> new Field(field.name(), renamer.renameExpression(field.value()), field.origin()))
+                        .toList());
+    }
+
     private boolean hasPlan(String candidate, QueryPlan expected) {
         try {
             QueryPlan plan = analyzeQuery(SqlParser.parseQuery(candidate), List.of());
-            return plan.getFields().equals(expected.getFields()) && plan.root().equals(expected.root());
+            return renumberColumns(plan).equals(renumberColumns(expected));
         } catch (NyalaException _) {
             return false;
         }

@@ -54,6 +54,15 @@ final class RollupMatch {
     /** The part of a query's memory on one node that the bitmaps of one call may take. */
     private static final double MAX_BITMAP_SHARE = 1.0 / 16;
 
+    /** The merge of one container of a sparse bitmap takes about as long as a DISTINCT of this many rows. */
+    private static final double ROWS_PER_CONTAINER = 32;
+
+    /** A column whose values fit this many containers has bitmaps that are quick to search and merge. */
+    private static final double MAX_DENSE_CONTAINER_COUNT = 64;
+
+    /** Merging this many containers takes milliseconds. */
+    private static final double MAX_NEGLIGIBLE_CONTAINER_COUNT = 10_000;
+
     private final Rollup rollup;
     private final RollupDefinition definition;
     private final FactPath path;
@@ -140,7 +149,9 @@ final class RollupMatch {
         Measure measure = path.createMeasure(call);
         Measure stored = Measures.findStoredForm(call, measure);
         if (stored != null
-                && (!call.isDistinct() || fitsInMemory(measure.arguments().getFirst(), estimateGroupCount(grouping)))) {
+                && (!call.isDistinct()
+                        || (fitsInMemory(measure.arguments().getFirst(), estimateGroupCount(grouping))
+                                && isCheaperThanScan(measure.arguments().getFirst())))) {
             String name = call.isDistinct() ? stored.name() : call.name();
             Measure unfiltered = new Measure(stored.name(), stored.arguments(), Literal.TRUE);
             if (isStored(stored)) {
@@ -182,6 +193,17 @@ final class RollupMatch {
                         * ValueSet.estimateSet(path, state, value, rowCount / groupCount)
                                 .estimateBitmapBytes(IntegerSetAccumulator.ISOLATED_VALUE_BYTES)
                 <= MAX_BITMAP_SHARE * (double) context.nodeMemoryBytes();
+    }
+
+    /** Whether merging the stored bitmaps of an integer costs less than its rows. Each sparse value has a container of its own. */
+    private boolean isCheaperThanScan(Expression value) throws MismatchException {
+        double rowCount = (double) state.pruner().pruneScan(path.scan).getRowCount();
+        double reduction = new ReductionEstimator(path, state).estimateReduction(definition);
+        double mergedCount = rowCount
+                / reduction
+                * ValueSet.estimateSet(path, state, value, reduction).estimateContainerCount();
+        return ValueSet.estimateSet(path, state, value, rowCount).estimateContainerCount() <= MAX_DENSE_CONTAINER_COUNT
+                || mergedCount <= Math.max(MAX_NEGLIGIBLE_CONTAINER_COUNT, rowCount / ROWS_PER_CONTAINER);
     }
 
     private double estimateGroupCount(Grouping grouping) {

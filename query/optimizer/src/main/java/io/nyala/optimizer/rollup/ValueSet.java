@@ -34,7 +34,10 @@ record ValueSet(double valueCount, double range) {
 
     /** @param containerBytes the overhead of each range of 2^16 integers that has a value */
     double estimateBitmapBytes(int containerBytes) {
-        return Math.min(Short.BYTES * valueCount, range / Byte.SIZE)
-                + containerBytes * Math.min(valueCount, Math.scalb(range, -Short.SIZE));
+        return Math.min(Short.BYTES * valueCount, range / Byte.SIZE) + containerBytes * estimateContainerCount();
+    }
+
+    double estimateContainerCount() {
+        return Math.min(valueCount, Math.scalb(range, -Short.SIZE));
     }
 }

@@ -38,6 +38,9 @@ class ViewRowFieldTest extends ClientTestBase {
                 "SELECT kg FROM (SELECT (parcels).kg::text, (parcels).grams FROM parcel_rows) s",
                 "SELECT (max_by(parcels, 1)).kg, ((array_agg(parcels))[1]).grams FROM parcel_rows",
                 "SELECT (lag(parcels, 0) OVER ()).kg, (coalesce(NULL, parcels)).grams FROM parcel_rows",
+                "SELECT ((array_agg(parcels))[1]).* FROM parcel_rows",
+                "SELECT (max_by(p, kg)).*, to_json(min_by(p, kg)) IS NULL AS is_null FROM parcels p",
+                "SELECT (lag(parcels, 0) OVER ()).* FROM parcel_rows",
                 "SELECT (r).kg FROM (SELECT NULL AS r UNION ALL TABLE parcel_rows) s",
                 "SELECT (r.parcels).kg, p.grams FROM parcel_rows r, parcels p",
                 "SELECT grams AS second, u.* FROM unnest((SELECT array_agg(parcels) FROM parcels)) WITH ORDINALITY u (first)",
@@ -84,7 +87,7 @@ class ViewRowFieldTest extends ClientTestBase {
     @Test
     void definitionThatCannotListTheFieldsOfAnotherViewDoesNotRestore() throws SQLException {
         execute(
-                "CREATE VIEW v AS SELECT ((array_agg(parcels))[1]).* FROM parcel_rows",
+                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, ROWS FROM (unnest(ARRAY[parcels])) u",
                 "ALTER TABLE parcels ADD COLUMN added int");
 
         assertThat(query("TABLE v")).containsExactly("2|2000");
@@ -96,7 +99,7 @@ class ViewRowFieldTest extends ClientTestBase {
     @KnownBug(id = "load-43", failure = "the restore")
     void definitionThatListsTheFieldsOfAnotherViewRestores() throws SQLException {
         execute(
-                "CREATE VIEW v AS SELECT ((array_agg(parcels))[1]).* FROM parcel_rows",
+                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, ROWS FROM (unnest(ARRAY[parcels])) u",
                 "ALTER TABLE parcels ADD COLUMN added int");
         String definition = query("SELECT pg_get_viewdef('v')").getFirst();
 

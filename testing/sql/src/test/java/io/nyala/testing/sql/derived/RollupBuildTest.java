@@ -95,6 +95,9 @@ class RollupBuildTest extends DerivedDataTestBase {
         assertThat(execute("EXPLAIN SELECT depot, count(DISTINCT device) FROM pings GROUP BY 1"))
                 .doesNotContain("using rollup");
 
+        // These bitmaps fit into memory, but have a container for each value.
+        assertThat(execute("EXPLAIN SELECT count(DISTINCT device) FROM pings")).doesNotContain("using rollup");
+
         // An external table has no distinct counts.
         Path directory = Files.createDirectory(externalDirectory.resolve("pings"));
         try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
