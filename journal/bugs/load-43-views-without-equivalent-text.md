@@ -1,21 +1,23 @@
-# load-43: three rare kinds of view cannot be dumped (open)
+# load-43: a few rare kinds of view cannot be dumped (open)
 
 **Found by** model testers of the fix of [load-33](load-33-dump-changes-view-rows.md), as its remainder. In `6b86ebf` they restored with other rows.
 
-**Symptom.** The definition of such a view starts with a message that makes its restore fail. `docs/statements.md` names the three kinds.
+**Symptom.** The definition of such a view starts with a message that makes its restore fail. `docs/statements.md` names them.
 
 **Cause.** `ViewPrinter` edits the stored text, and none of its five styles has the meaning of these views.
 
 **Tried.** The styles `ALIASED` and `MIXED`, which cover the other views of whole rows. A printer of plans would cover all of them, and was not built.
 
-Then `(expression).*` was printed with the expression once per field. That is kept, since each such text is checked against the view's plan. It fails that check if the expression has an
-aggregate, because each repetition allocates a column. Splitting a literal's `IN` was not built.
+Then `(expression).*` was printed with the expression once per field. That is kept, since each such text is checked against the view's plan. It failed that check if the expression has an
+aggregate or a window function, because each repetition skips a column id. The plans are now compared with renumbered columns, which three more cases cover.
+A subquery is still refused: each repetition runs by itself, and with `LIMIT` the fields could come from different rows. Splitting a literal's `IN` was not built.
 
 A function in `FROM` that returns another view's row, as in `unnest(ARRAY[parcels]) u`, is now wrapped in a subquery that selects the known fields by name. Like the style `WRAPPED`, that text is checked
-only for its literals and row types. Four cases of `viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped` cover it; the first was the known failure. A call with several outputs, and `ROWS FROM`, are still refused.
+only for its literals and row types. Four cases of `viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped` cover it; the first was the known failure. A call with several outputs, and `ROWS FROM`, are still refused:
+four such cases were tried, and need the fields by position, which differs between the styles for the view's own rows and which that weaker check would not verify.
 
 **`pg_dump` exited with 0** for a dump that would not restore. It now fails and names the view: `pg_get_viewdef` raises an error if the search path is empty, as `pg_dump` sets it. Other sessions
 still get the text, so listings of views work. The cost is that such a view must be defined again, or excluded, before anything is dumped.
 
-**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores`, which now expands an aggregate, is expected to fail. `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore` failed before, as did `(coalesce(parcels)).*` in
+**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores`, which now uses `ROWS FROM`, is expected to fail. `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore` failed before, as did `(coalesce(parcels)).*` in
 `viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped`.
