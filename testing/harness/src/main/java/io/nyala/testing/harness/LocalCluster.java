@@ -226,10 +226,16 @@ public final class LocalCluster implements AutoCloseable {
                 () -> executeSql(0, "SELECT name FROM system.nodes WHERE is_slow")
                         .isEmpty());
         killNodes(HEALTH);
-        for (String name : getWorkerNames()) {
+        List<String> names = getWorkerNames();
+        for (String name : names) {
+            // The view follows the loss of the connection after a delay.
             Await.waitUntil(
-                    name + " has lost the health service",
-                    () -> fetchPage(name, "/health").contains("\"health_service_reachable\":false"));
+                    name + " has dropped the figures of the health service",
+                    () -> fetchPage(name, "/health").contains("\"health_service_reachable\":false")
+                            && executeSql(
+                                            names.indexOf(name),
+                                            "SELECT name FROM system.nodes WHERE load > 0 OR slowness <> 1")
+                                    .isEmpty());
         }
     }
 
