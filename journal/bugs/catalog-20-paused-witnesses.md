@@ -41,3 +41,17 @@ One of them is new, and has no partition when the worker resumes: it is replaced
 A pause shorter than P could be ignored if `--powered-off` took effect only T > P after the command, without a report from the worker. The worker would then have run behind a partition after its declaration, which the fault budget excepts.
 The silence before the command cannot count, since a partition may have ended during the pause. So every such recovery would stop writes for T longer, and a pause of P would still stop reads.
 It moves the limit of 3 s and removes nothing. For any pause that an override can fit into, the last case of `PauseSimulationTest` and run A look the same to the worker, so no rule reads in one and not in the other.
+
+## Fourth attempt: that option, built
+
+It was built after all, with T = 10 s and P = 8 s, and run in the simulation.
+
+| Schedule of worker-0 | P = 3 s | P = 8 s |
+|---|---|---|
+| Run A, with a pause of 3.5, 4 or 6.5 s | The read fails at 4 s, as the known issue says | Reads |
+| Run A, with a pause of 8.5 s | | The read fails |
+| The four cases of `PauseSimulationTest` | Pass | Pass |
+| Cut off, and paused three times for 6.5 s with 1 ms in between; the other nodes crash after the write | The read fails | **Lacks an acknowledged row** |
+| Declared during a pause of 6.5 s, and resumes behind the partition | The read fails | **Lacks an acknowledged row** |
+
+Adding up the pauses would cover the fourth row, but not the fifth. So a larger P turns errors into wrong answers after an operator's mistake, delays each such recovery, and leaves the bug for longer pauses. The change was not kept.

@@ -16,3 +16,16 @@ With only the planning repeated, 3 of 8 queries right after a corruption still f
 **Test.** `MetadataDiskTest`. Its query failed before the fix. Its write is expected to fail.
 
 **Cost.** If no node can supply the content, the error comes after 8 s.
+
+## Second fix: buffered rows
+
+The write of a transaction's buffered rows already reverts its changes when it fails, so it now waits and repeats too. That covers `INSERT ... VALUES` up to the preparation of its commit.
+`CommitFailureTest.writeOfBufferedRowsWaitsForTheCopyOfACorruptMetadataFile` injects the error; its case without a batch failed before.
+
+In nine writes of six kinds on real processes, before this fix, none failed. In the eight whose logs show it, the fence or the planning met the corruption first, and waited.
+
+| Option for the rest | Why not |
+|---|---|
+| Wait inside the read, on session threads only | Not built. Such a thread may hold a monitor that an event loop, or the thread that applies the copy, needs |
+| Execute the statement again after a rollback to an implicit savepoint | Not built. A savepoint writes all buffered rows, `COPY` has consumed its input, and an error after the send must not repeat the commit |
+| Verify all blobs of the target while planning | Each small insert would read the manifests of its whole table |

@@ -288,7 +288,10 @@ public final class StatementContext {
         for (InsertBuffer buffer : isFlushing
                 ? List.<InsertBuffer>of()
                 : List.copyOf(pending.getInsertBuffers().values())) {
-            pending.flushBuffer(buffer, () -> writeBuffer(buffer));
+            MetadataRepairWait.callWithRetries(session, () -> {
+                pending.flushBuffer(buffer, () -> writeBuffer(buffer));
+                return true;
+            });
         }
     }
 

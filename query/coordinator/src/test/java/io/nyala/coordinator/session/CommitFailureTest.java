@@ -14,8 +14,11 @@ import io.nyala.metadata.CommitClient;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.access.Role;
+import io.nyala.metadata.blob.CorruptBlobException;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
+import java.lang.reflect.Constructor;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Injects each failure into each step of a commit, alone and in a batch. A change of the catalog stands for its rows. */
 @Timeout(60)
@@ -35,6 +39,8 @@ class CommitFailureTest implements UpsertWriter {
 
     enum Step {
         WRITE,
+        /** The transaction has the change of the rows. Unlike the others, this step fails only once. */
+        CHANGE,
         CLIENT_CHECK,
         PROBE,
         /** The catalog has answered without an effect, or has not been reached. */
@@ -97,9 +103,7 @@ class CommitFailureTest implements UpsertWriter {
     @MethodSource("listCases")
     void outcomeIsTheSameAloneAndInABatch(Failure failure, boolean isShared) {
         if (isShared) {
-            bufferRows(blocker);
-            Thread.startVirtualThread(new FutureTask<>(blocker::commitImplicitly, null));
-            blockerStart.join();
+            startBlocker();
         }
         injectedFailure = failure;
         bufferRows(client.getSession());
@@ -108,6 +112,31 @@ class CommitFailureTest implements UpsertWriter {
 
         assertThat(hasShared).isEqualTo(isShared);
         assertThat(appliedCount).hasValue(failure.step == Step.RESPONSE ? 1 : 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writeOfBufferedRowsWaitsForTheCopyOfACorruptMetadataFile(boolean isShared)
+            throws ReflectiveOperationException {
+        Constructor<CorruptBlobException> constructor =
+                CorruptBlobException.class.getDeclaredConstructor(Path.class, long.class);
+        constructor.setAccessible(true);
+        if (isShared) {
+            startBlocker();
+        }
+        injectedFailure = new Failure(Step.CHANGE, constructor.newInstance(Path.of("pack"), 0), SUCCESS);
+        bufferRows(client.getSession());
+
+        assertThat(commitRows()).isEqualTo(SUCCESS);
+
+        assertThat(injectedFailure).isNull();
+        assertThat(appliedCount).hasValue(1);
+    }
+
+    private void startBlocker() {
+        bufferRows(blocker);
+        Thread.startVirtualThread(new FutureTask<>(blocker::commitImplicitly, null));
+        blockerStart.join();
     }
 
     @Override
@@ -126,6 +155,7 @@ class CommitFailureTest implements UpsertWriter {
         }
         injectFailure(Step.WRITE);
         context.addChange(new Change.CreateSchema(AppendBatchTest.TABLE_ID + 1, "written", Role.ADMINISTRATOR_ID));
+        injectFailure(Step.CHANGE);
     }
 
     /** Returns the SQLSTATE that the protocol reports. */
@@ -160,6 +190,7 @@ class CommitFailureTest implements UpsertWriter {
     private void injectFailure(Step step) {
         Failure failure = injectedFailure;
         if (failure != null && failure.step == step) {
+            injectedFailure = step == Step.CHANGE ? null : failure;
             if (failure.error instanceof Error fatalError) {
                 throw fatalError;
             }
