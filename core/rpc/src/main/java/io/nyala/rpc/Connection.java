@@ -50,6 +50,9 @@ public interface Connection {
      */
     Registration watch();
 
+    /** Returns for how long a watched connection has received nothing, to within a tick, and 0 for any other. */
+    long getSilentNanos();
+
     /** Closes the connection for all of its users. */
     void close(String reason);
 

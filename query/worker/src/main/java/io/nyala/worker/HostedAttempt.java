@@ -189,6 +189,9 @@ final class HostedAttempt implements StreamListener {
                 .setRejectedFileCount(statistics.sumCounter(AggregateCache.REJECTED_FILES_COUNTER))
                 .setScannedByteCount(statistics.sumCounter(OperatorContext.READ_BYTES_COUNTER))
                 .setScannedRowCount(statistics.scannedRowCount());
+        for (Outbox outbox : outboxes) {
+            result.setSilentLinkNanos(Math.max(result.getSilentLinkNanos(), outbox.getMaxSilentNanos()));
+        }
         // The coordinator sums the spilled bytes from the counters of the operators.
         boolean includesCounters = isProfiled || statistics.getSpilledBytes() > 0;
         int finishedScanCount = 0;

@@ -212,6 +212,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Pool
     }
 
     @Override
+    public long getSilentNanos() {
+        return silenceTimer.getSilentNanos();
+    }
+
+    @Override
     public Registration watch() {
         Registration watch = usage.addWatch();
         requestTicks();

@@ -17,7 +17,7 @@ public final class SilenceTimer {
 
     private final long timeoutNanos;
     /** Negative until the first tick after a reset, because part of that tick's step preceded the reset. */
-    private long silentNanos;
+    private volatile long silentNanos;
 
     private int pingCount;
 
@@ -37,7 +37,8 @@ public final class SilenceTimer {
 
     /** The step comes from a RunningTime. */
     public Action addSilence(long stepNanos) {
-        silentNanos = silentNanos < 0 ? 0 : silentNanos + stepNanos;
+        long previousNanos = silentNanos;
+        silentNanos = previousNanos < 0 ? 0 : previousNanos + stepNanos;
         if (silentNanos >= timeoutNanos) {
             return Action.CLOSE;
         }
@@ -46,6 +47,11 @@ public final class SilenceTimer {
         }
         pingCount++;
         return Action.PING;
+    }
+
+    /** Any thread may call this. */
+    public long getSilentNanos() {
+        return Math.max(0, silentNanos);
     }
 
     public long getPingIntervalNanos() {

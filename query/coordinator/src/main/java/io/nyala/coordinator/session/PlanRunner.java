@@ -40,6 +40,7 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.admission.ScanLimit;
+import io.nyala.runtime.attempt.FaultDeadline;
 import io.nyala.runtime.attempt.QueryRequest;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
@@ -71,6 +72,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     private final @Nullable PreparedStatement prepared;
     private final Set<Integer> readTableIds = new HashSet<>();
     private final DerivedDataUsage derivedData;
+    private final FaultDeadline faultDeadline = new FaultDeadline();
 
     PlanRunner(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
         this.statement = statement;
@@ -360,7 +362,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                     () -> session.getCancellation()
                             .runCancellable(
                                     query::cancelQuery,
-                                    () -> session.getServices().runner().runQuery(request, query)));
+                                    () -> session.getServices().runner().runQuery(request, query, faultDeadline)));
         } catch (NyalaException e) {
             if (e.hasKind(ErrorKind.CORRUPTION)) {
                 checkVersionsAreRetained(plan);

@@ -72,6 +72,11 @@ public final class PortalRegistry {
                 .sum();
     }
 
+    /** Call at the end of a request, after which the quota of statements no longer bounds the plans of unexecuted portals. */
+    void discardPlans() {
+        entries.values().forEach(entry -> entry.portal().discardPlan());
+    }
+
     /** Throws if newRows and the open results together have more on disk than group allows. */
     void checkFileBytes(RowSource newRows, ResourceGroup group) {
         if (newRows.getFileBytes() > 0

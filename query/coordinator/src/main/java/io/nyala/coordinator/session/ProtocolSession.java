@@ -259,6 +259,7 @@ public final class ProtocolSession implements ClientSession {
     private void finishRequest() {
         activity.setStatus(getTransactionStatus());
         session.getThrottle().releaseSlot();
+        portals.discardPlans();
         session.getMemory().releaseStatement();
         session.updateRetainedBytes();
         portals.setScriptPortals(List.of());

@@ -145,7 +145,7 @@ final class SessionMemory {
         if (transaction != null) {
             for (InsertBuffer buffer :
                     transaction.getPendingChanges().getInsertBuffers().values()) {
-                byteCount += buffer.getByteCount();
+                byteCount += buffer.estimateRetainedBytes();
             }
         }
         chargeTransaction(transaction);

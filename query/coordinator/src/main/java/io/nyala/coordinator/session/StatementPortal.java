@@ -149,6 +149,16 @@ public final class StatementPortal implements Portal {
         return retainedBytes + (execution == null ? 0 : execution.planBytes());
     }
 
+    /** Frees a plan that is large enough to be charged. The context keeps its snapshot, on which Execute plans a query again. */
+    void discardPlan() {
+        Execution current = execution;
+        if (current != null && current.planBytes() > 0 && !isUnfinished) {
+            Command command = session.createCommand(
+                    requireNonNull(prepared.getParsedStatement()).statement());
+            execution = new Execution(command, current.context(), current.descriptionEpoch(), 0);
+        }
+    }
+
     long getFileBytes() {
         return result == null ? 0 : result.rows().getFileBytes();
     }

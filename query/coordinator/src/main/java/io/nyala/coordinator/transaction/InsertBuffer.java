@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Rows that INSERT ... VALUES statements have added to one table, and that are not yet in a file. */
 public final class InsertBuffer {
+    /** A list, the entry of a set or map that refers to it, and the headers of its array. */
+    private static final int BOXED_ROW_BYTES = 80;
+    /** What a boxed value takes beyond its share of byteCount. */
+    private static final int BOXED_VALUE_BYTES = 16;
+
     private final TableMetadata table;
     private final MetadataSnapshot committedSnapshot;
     private final List<DataType> types;
@@ -36,6 +41,7 @@ public final class InsertBuffer {
 
     private final List<Integer> keyIndexes;
     private long byteCount;
+    private long rowCount;
 
     /** @param committedSnapshot the snapshot on which the first of the statements was analyzed */
     public InsertBuffer(
@@ -57,6 +63,7 @@ public final class InsertBuffer {
         copy.openRows.addAll(openRows);
         copy.keys.addAll(keys);
         copy.byteCount = byteCount;
+        copy.rowCount = rowCount;
         return copy;
     }
 
@@ -81,6 +88,16 @@ public final class InsertBuffer {
         return byteCount;
     }
 
+    /** Adds to getByteCount the rows and keys that are held as lists of objects. Each counts as a row of the mean size. */
+    public long estimateRetainedBytes() {
+        long copyCount = (long) keys.size() + uncheckedRows.size();
+        long listCount = copyCount + openRows.size() + 2L * rowsByKey.size();
+        return byteCount
+                + copyCount * (byteCount / Math.max(1, rowCount))
+                + listCount * BOXED_ROW_BYTES
+                + (listCount - keys.size()) * BOXED_VALUE_BYTES * types.size();
+    }
+
     /** Returns false if a buffered row already has the primary key values. */
     public boolean addKey(List<Object> values) {
         return keys.add(values);
@@ -100,6 +117,7 @@ public final class InsertBuffer {
     }
 
     public void addRow(List<Object> row) {
+        rowCount++;
         if (conflictAction == null) {
             openRows.add(row);
         } else {

@@ -4,6 +4,7 @@ import io.nyala.execution.batch.BatchSplitter;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.buffer.RowPartitioner;
+import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
@@ -74,6 +75,7 @@ public final class ExchangeOutput implements SinkFactory {
         return new Sink() {
             @Override
             public void pushBatch(Batch batch) {
+                checkLongValues(batch);
                 if (frequentKeySender != null) {
                     frequentKeySender.addBatch(batch, partitioner);
                 } else if (router == null) {
@@ -110,6 +112,14 @@ public final class ExchangeOutput implements SinkFactory {
     @Override
     public CompletableFuture<?> finishInput() {
         return Pipeline.READY;
+    }
+
+    /** Pipelines split their batches, so one above maxPageBytes has a long row. No scan has refused it if it was computed. */
+    private void checkLongValues(Batch batch) {
+        long maxBytes = context.memory().getPageAllowance().getMaxPageBytes();
+        if (batch.getRetainedBytes() > maxBytes && Batches.getFlatBytes(batch) > maxBytes) {
+            throw PageAllowance.createLongValueRefusal(Batches.getFlatBytes(batch));
+        }
     }
 
     private void routeBatch(Batch batch, KeyRouter keyRouter, RowPartitioner partitioner) {

@@ -11,6 +11,9 @@ public final class PageAllowance {
     /** The share of the pool that a permit has for buffers. */
     private static final int POOL_SHARE_DIVISOR = 12;
 
+    /** A long value can be in its page, in a batch, encoded, and in a frame or in the buffer of a spool. */
+    private static final int LONG_VALUE_COPY_COUNT = 4;
+
     private final QueryMemory query;
     private final MemoryReservation excess;
 
@@ -35,6 +38,13 @@ public final class PageAllowance {
     /** As QueryShare.maxPageBytes. */
     public long getMaxPageBytes() {
         return maxPageBytes;
+    }
+
+    /** Returns the error that restarts a query with permits for the copies of a page or batch of byteCount. */
+    public static MemoryContentionException createLongValueRefusal(long byteCount) {
+        return new MemoryContentionException(
+                "out of memory: a value of %d MiB needs a permit on every worker".formatted(byteCount >> 20),
+                LONG_VALUE_COPY_COUNT * byteCount);
     }
 
     public void setMaxPageBytes(long byteCount) {

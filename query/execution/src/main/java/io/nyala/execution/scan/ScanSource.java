@@ -3,7 +3,6 @@ package io.nyala.execution.scan;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.memory.InFlightMemory;
-import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.OperatorContext;
@@ -32,9 +31,6 @@ final class ScanSource implements Source {
     private static final long MIN_GRANTED_BYTES = PageAllowance.BYTES_PER_THREAD;
     /** The allowance is updated in steps of this size, since that takes the lock of the pool. */
     private static final long ALLOWANCE_STEP_BYTES = 128 << 10;
-
-    /** A long value can be in its page, in a batch, encoded, and in a frame or in the buffer of a spool. */
-    private static final int LONG_VALUE_COPY_COUNT = 4;
 
     private final ScanQueue queue;
     private final FileReadAccess store;
@@ -211,9 +207,7 @@ final class ScanSource implements Source {
             startReads(current, getScanner().planReads(part, e.getRange()));
             return null;
         } catch (PageSizeException e) {
-            throw new MemoryContentionException(
-                    "out of memory: a page of %d MiB needs a permit on every worker".formatted(e.getPageBytes() >> 20),
-                    (long) LONG_VALUE_COPY_COUNT * e.getPageBytes());
+            throw PageAllowance.createLongValueRefusal(e.getPageBytes());
         }
         if (batch != null && !current.mayReturnRows) {
             parkBehindEarlierPieces(current);

@@ -126,7 +126,7 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     }
 
     /**
-     * Returns the largest page that an attempt may read. Several copies of a longer value can reach any of its workers, so
+     * Returns the largest page that an attempt may read, and the largest batch that it may send. Several copies of a longer value can reach any of its workers, so
      * the query starts again with permits for them on each.
      */
     public static long getMaxPageBytes(ResourceRequest resources, long poolBytes) {
@@ -148,11 +148,11 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     }
 
     /** @param admission NONE for a request without estimates, which keeps the start message of a short query small */
-    public ResourceRequest createRequest(Role role, Admission admission, boolean isRestartable) {
+    public ResourceRequest createRequest(Role role, Admission admission) {
         long limitBytes = RoleLimit.QUERY_MEMORY.getValue(role);
         ResourceRequest.Builder request = ResourceRequest.newBuilder()
                 .setRoleId(role.id())
-                .setIsRestartable(isRestartable)
+                .setIsRestartable(true)
                 .setMemoryLimitBytes(limitBytes == Long.MAX_VALUE ? 0 : limitBytes);
         if (admission != Admission.NONE) {
             request.setAdmission(admission)

@@ -89,9 +89,7 @@ final class AdmittedQuery {
 
     QueryResult runQuery(QueryRequest request) {
         QueryCost cost = QueryCost.estimateCost(request.query());
-        boolean isRestartable = request.options().maxAttemptCount() > 1;
-        Admission admission =
-                !cost.isLarge() ? Admission.NONE : isRestartable ? Admission.OPTIMISTIC : Admission.RESERVED;
+        Admission admission = cost.isLarge() ? Admission.OPTIMISTIC : Admission.NONE;
         new ScanLimit(group).checkEstimate(request.query(), query::getInfo);
         // The group's slot comes first, so that a query holds nothing while it waits for one.
         try (Registration _ = waiter.acquireGroupSlot(
@@ -105,7 +103,7 @@ final class AdmittedQuery {
             long inFlightBytes = 0;
             for (int restartCount = 0; ; restartCount++) {
                 try {
-                    ResourceRequest resources = cost.createRequest(role, admission, isRestartable).toBuilder()
+                    ResourceRequest resources = cost.createRequest(role, admission).toBuilder()
                             .setInFlightBytes(inFlightBytes)
                             .build();
                     QueryResult result = runAttempts(request.withResources(GroupRequests.addGroup(resources, group)));
@@ -113,7 +111,7 @@ final class AdmittedQuery {
                     awaitSpool(result);
                     return result;
                 } catch (MemoryContentionException e) {
-                    if (!isRestartable || restartCount == MAX_RESTART_COUNT) {
+                    if (restartCount == MAX_RESTART_COUNT) {
                         throw e;
                     }
                     admission = PermitServer.isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;

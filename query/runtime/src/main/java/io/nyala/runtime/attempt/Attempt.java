@@ -57,6 +57,7 @@ final class Attempt {
         boolean hasStatistics;
         long probedNanos;
         long answeredNanos;
+        long silentLinkNanos;
 
         /** The elapsed time, without pauses, at which findSilentNames has probed the node, or -1. */
         long deadlineProbeNanos = -1;
@@ -229,7 +230,8 @@ final class Attempt {
         boolean isAnySilent = nodes.stream().skip(1).anyMatch(node -> !node.hasStatistics && !hasRecentAnswer(node));
         for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
             Node node = nodes.get(nodeIndex);
-            if ((!node.hasStatistics || isAnySilent) && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
+            if ((!node.hasStatistics || !node.isComplete || isAnySilent)
+                    && elapsedNanos - node.probedNanos >= SAMPLE_INTERVAL_NANOS) {
                 sendProbe(nodeIndex);
             }
         }
@@ -279,6 +281,14 @@ final class Attempt {
             }
         }
         return silentNames;
+    }
+
+    /** Whether a node has reported a connection that has been silent for minNanos, although all running nodes answer. */
+    boolean hasSilentLink(long minNanos) {
+        List<Node> runningNodes =
+                nodes.stream().skip(1).filter(node -> !node.isComplete).toList();
+        return runningNodes.stream().allMatch(this::hasRecentAnswer)
+                && runningNodes.stream().anyMatch(node -> node.silentLinkNanos >= minNanos);
     }
 
     boolean hasAllStatistics() {
@@ -386,6 +396,7 @@ final class Attempt {
     private void recordProgress(int nodeIndex, NodeStatistics statistics) {
         Node node = nodes.get(nodeIndex);
         node.answeredNanos = getElapsedNanos();
+        node.silentLinkNanos = statistics.getSilentLinkNanos();
         if (node.hasStatistics) {
             return;
         }

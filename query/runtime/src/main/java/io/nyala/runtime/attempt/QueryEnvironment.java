@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param spoolFactory creates the holder of an attempt's result
  * @param writeAborter aborts the write id of an attempt that was discarded
  * @param suspectNames the ends of the connections that the statement has found silent. Its queries share and extend the set
+ * @param faultDeadline shared by the statement's queries too
  */
 public record QueryEnvironment(
         String queryId,
@@ -19,4 +20,5 @@ public record QueryEnvironment(
         RandomGenerator random,
         Supplier<ResultSpool> spoolFactory,
         LongConsumer writeAborter,
-        Set<String> suspectNames) {}
+        Set<String> suspectNames,
+        FaultDeadline faultDeadline) {}

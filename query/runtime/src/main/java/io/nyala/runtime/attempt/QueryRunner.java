@@ -126,7 +126,7 @@ public final class QueryRunner {
     }
 
     /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
-    public QueryResult runQuery(QueryRequest request, TrackedQuery query) {
+    public QueryResult runQuery(QueryRequest request, TrackedQuery query, FaultDeadline faultDeadline) {
         query.recordProgress(request.query().plan(), null);
         // The current snapshot has the current limits.
         int roleId = query.getInfo().getRoleId();
@@ -139,7 +139,8 @@ public final class QueryRunner {
                 ThreadLocalRandom.current(),
                 () -> spools.createSpool(spoolLimitBytes),
                 metadata::abortWrite,
-                query.getSuspectNames());
+                query.getSuspectNames(),
+                faultDeadline);
 
         Role role = metadata.getSnapshot()
                 .findRole(roleId)

@@ -62,7 +62,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private final boolean isWrite;
     private final boolean allowsRepeatedWork;
     private final Exclusions exclusions = new Exclusions();
-    private final FaultDeadline faultDeadline = new FaultDeadline();
+    private final FaultDeadline faultDeadline;
     private final List<Attempt> attempts = new ArrayList<>(2);
     /** A set that includes merely busy workers can leave a file without a replica, so each set gets one try. */
     private final Set<List<String>> triedLateNames = new HashSet<>();
@@ -90,6 +90,7 @@ public final class QuerySupervisor implements AutoCloseable {
         this.isWrite = request.isWrite();
         this.allowsRepeatedWork = request.allowsRepeatedWork();
         this.lastSilenceNanos = runtime.getNanos() - REPEATED_SILENCE_NANOS;
+        faultDeadline = environment.faultDeadline();
         environment.suspectNames().forEach(exclusions::avoidWorker);
     }
 
@@ -109,6 +110,7 @@ public final class QuerySupervisor implements AutoCloseable {
     /** Starts the first attempt. */
     public void startQuery(Schedule schedule) {
         runtime.getHedgeBudget().recordWork(1);
+        faultDeadline.startQuery(runtime.getNanos());
         startAttempt(schedule);
     }
 
@@ -218,9 +220,7 @@ public final class QuerySupervisor implements AutoCloseable {
                 && exemptAttemptCount < MAX_EXEMPT_ATTEMPT_COUNT) {
             exemptAttemptCount++;
         }
-        boolean isTooLate = failure.getKind() == Failure.Kind.NODE
-                && !isCausedByDraining(failure)
-                && faultDeadline.recordFailure(attempt, failure.getWorkerName(), error, runtime.getNanos());
+        boolean isTooLate = recordFault(failure, error, attempt);
         if (failure.getKind() == Failure.Kind.STATEMENT
                 || isTooLate
                 || attemptCount - exemptAttemptCount >= request.options().maxAttemptCount()
@@ -237,6 +237,18 @@ public final class QuerySupervisor implements AutoCloseable {
         } else {
             startRetry(error);
         }
+    }
+
+    /** Returns whether it is too late for a retry. */
+    private boolean recordFault(Failure failure, NyalaException error, Attempt attempt) {
+        if (failure.getKind() == Failure.Kind.LINK
+                && failure.getAfterSilence()
+                && attempt.listResponsiveNames().contains(failure.getWorkerName())) {
+            return faultDeadline.recordSilentLink(error, runtime.getNanos());
+        }
+        return (failure.getKind() == Failure.Kind.NODE || failure.getKind() == Failure.Kind.LINK)
+                && !isCausedByDraining(failure)
+                && faultDeadline.recordFailure(attempt, failure.getWorkerName(), error, runtime.getNanos());
     }
 
     private boolean isCausedByDraining(Failure failure) {
@@ -361,6 +373,7 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     private QueryResult takeResult(Attempt attempt) {
+        faultDeadline.recordAnswers(List.of(attempt));
         attempts.remove(attempt);
         ProfileCollector lateReports = attempt.retainLateReports();
         attempt.releaseNodes(lateReports != null);

@@ -21,7 +21,7 @@ class QueryCostTest {
 
     @Test
     void aShortQueryThatWasRefusedAfterGrowingNeedsAPermitOnEveryNode() {
-        ResourceRequest request = new QueryCost(1000, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED, true);
+        ResourceRequest request = new QueryCost(1000, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED);
 
         assertThat(QueryCost.needsPermit(request, 0, 4)).isTrue();
     }
@@ -29,7 +29,7 @@ class QueryCostTest {
     @Test
     void slowExpressionsSelectTheLongLaneWithoutAPermit() {
         QueryCost cost = new QueryCost(3e6, 6e7, List.of(0L));
-        ResourceRequest request = cost.createRequest(ROLE, Admission.OPTIMISTIC, true);
+        ResourceRequest request = cost.createRequest(ROLE, Admission.OPTIMISTIC);
 
         assertThat(cost.isLarge()).isTrue();
         assertThat(QueryCost.needsPermit(request, 0, 4)).isFalse();
@@ -58,7 +58,7 @@ class QueryCostTest {
 
     @Test
     void aShortQueryThatWaitedForTheMemoryOfItsPagesStaysOutOfTheLongLane() {
-        ResourceRequest request = new QueryCost(6000, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED, true);
+        ResourceRequest request = new QueryCost(6000, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED);
         assertThat(QueryCost.isBackground(request, 1)).isTrue();
         assertThat(QueryCost.isBackground(
                         request.toBuilder().setInFlightBytes(1 << 20).build(), 1))
@@ -67,7 +67,7 @@ class QueryCostTest {
 
     @Test
     void aWideScanNeedsPermitsOnlyWhereItsShareIsLarge() {
-        ResourceRequest request = new QueryCost(5e8, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED, true);
+        ResourceRequest request = new QueryCost(5e8, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED);
 
         assertThat(QueryCost.needsPermit(request, 0, 250)).isFalse();
         assertThat(QueryCost.needsPermit(request, 32 << 20, 250)).isFalse();

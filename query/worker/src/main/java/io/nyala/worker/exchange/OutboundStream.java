@@ -60,4 +60,9 @@ abstract sealed class OutboundStream implements Inbox.Sender permits BackupStrea
         doneFuture.complete(null);
         returnCredit(0);
     }
+
+    /** Returns for how long this stream's connection has been silent, or 0 if it has none or is done. */
+    long getSilentNanos() {
+        return 0;
+    }
 }

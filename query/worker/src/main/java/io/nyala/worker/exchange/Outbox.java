@@ -36,6 +36,11 @@ public final class Outbox implements RoutedSink {
                 streams.stream().map(stream -> stream.doneFuture).toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Returns the longest silence among the connections of the undelivered streams. It takes no lock. */
+    public long getMaxSilentNanos() {
+        return streams.stream().mapToLong(OutboundStream::getSilentNanos).max().orElse(0);
+    }
+
     /** Releases the streams without ending them, so no receiver treats the rows that it has received as the complete output. */
     public void abortOutput() {
         streams.forEach(OutboundStream::stopStream);

@@ -31,8 +31,8 @@ final class RemoteStream extends OutboundStream {
     @GuardedBy("this")
     private long bufferedBytes;
 
-    @GuardedBy("this")
-    private @Nullable Connection connection;
+    /** Written under this monitor. */
+    private volatile @Nullable Connection connection;
 
     @GuardedBy("this")
     private boolean isRelayed;
@@ -116,6 +116,12 @@ final class RemoteStream extends OutboundStream {
         connection.send(MessageTypes.FRAME, frame.build());
         frame.clearBatches();
         bufferedBytes = 0;
+    }
+
+    @Override
+    long getSilentNanos() {
+        Connection current = connection;
+        return current == null || doneFuture.isDone() ? 0 : current.getSilentNanos();
     }
 
     @GuardedBy("this")

@@ -125,6 +125,11 @@ final class SimulatedConnection implements PooledConnection {
     }
 
     @Override
+    public long getSilentNanos() {
+        return silenceTimer.getSilentNanos();
+    }
+
+    @Override
     public Registration watch() {
         process.watchedConnections.add(this);
         return usage.addWatch();

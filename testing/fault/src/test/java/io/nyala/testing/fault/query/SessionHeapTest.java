@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
-import java.io.OutputStream;
+import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -15,9 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,7 +28,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 
 /** Compares the live heap of a worker with its charged bytes, while many sessions stay in one state. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -198,13 +199,17 @@ class SessionHeapTest {
      * The queries are estimated as short and never end, and each holds 6 MB of text pages. A worker that scans for many
      * coordinators has no other bound on their number than its permits.
      */
-    @Test
-    void shortQueriesThatHoldLargePagesWaitForPermits() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1})
+    void shortQueriesThatHoldLargePagesWaitForPermits(int maxAttemptCount) throws Exception {
         cluster.executeSql(0, """
-                CREATE TABLE pages AS SELECT 1000000000000 + id AS n, %s FROM generate_series(1, 1500) id;
+                CREATE TABLE IF NOT EXISTS pages AS SELECT 1000000000000 + id AS n, %s FROM generate_series(1, 1500) id;
                 GRANT SELECT ON pages TO analyst""".formatted(joinParts(6, ", ", "repeat(md5(id::text), 20) AS c%d")));
         String sql = "SELECT max(step) FROM pages, generate_series(1, n) step WHERE "
                 + joinParts(6, " AND ", "c%d NOT LIKE '%%x%%'");
+        for (Connection connection : connections) {
+            LocalCluster.executeSql(connection, "SET max_query_attempts = " + maxAttemptCount);
+        }
         connections.forEach(connection -> {
             var _ = QueryCluster.startQuery(connection, sql);
         });
@@ -217,33 +222,74 @@ class SessionHeapTest {
     }
 
     /** The value takes an eighteenth of the heap, and a query or a session holds up to four copies of it. */
-    @Test
-    void concurrentExportsOfALongValueWaitForMemory() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT max(step) FROM documents, generate_series(1, 1000000000000 + length(body)) step",
+                "SELECT repeat(md5(id::text), 700000) FROM notes WHERE id = 1 UNION ALL SELECT pg_sleep(3600)::text FROM notes WHERE id = 1"
+            })
+    void secondQueryOfALongValueWaitsForMemory(String sql) throws Exception {
         cluster.executeSql(0, """
-                CREATE TABLE documents AS SELECT repeat(md5(id::text), 700000) AS body FROM generate_series(1, 1) id;
+                CREATE TABLE IF NOT EXISTS documents AS SELECT repeat(md5(id::text), 700000) AS body FROM generate_series(1, 1) id;
                 GRANT SELECT ON documents TO analyst""");
-        List<Connection> holders = connections.subList(SESSION_COUNT - 2, SESSION_COUNT);
-        for (Connection holder : holders) {
-            var _ = QueryCluster.startQuery(
-                    holder, "SELECT max(step) FROM documents, generate_series(1, 1000000000000 + length(body)) step");
-        }
-        waitUntil("one of two queries that hold the value waits", () -> countSessions("state = 'queued'") == 1);
-        for (Connection holder : holders) {
-            holder.abort(Runnable::run);
+        for (Connection holder : connections.subList(0, 2)) {
+            var _ = QueryCluster.startQuery(holder, sql);
         }
 
-        List<Future<Long>> exports;
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            exports = connections.subList(0, 16).stream()
-                    .map(connection -> executor.submit(() -> connection
-                            .unwrap(PGConnection.class)
-                            .getCopyAPI()
-                            .copyOut("COPY documents TO STDOUT (FORMAT csv)", OutputStream.nullOutputStream())))
-                    .toList();
+        waitUntil("one of two queries that hold the value waits", () -> countSessions("state = 'queued'") == 1);
+    }
+
+    @Test
+    void portalsThatAreBoundAndNotExecutedHoldOnlyChargedMemory() throws Exception {
+        String sql = "SELECT count(*) FROM (%s) s"
+                .formatted(joinParts(2, " UNION ALL ", "SELECT id FROM readings WHERE id <> -%d"));
+        for (Connection connection : connections) {
+            LocalCluster.executeSql(connection, "BEGIN");
+            assertThat(sendMessages(connection, "P\0" + sql + "\0".repeat(3), "B" + "\0".repeat(8), "S"))
+                    .containsExactly("1", "2", "ZT");
         }
-        for (Future<Long> export : exports) {
-            assertThat(export.get()).isEqualTo(1);
+
+        checkHeap();
+        cluster.executeSql(0, "INSERT INTO readings VALUES (5, 5000)");
+        assertThat(sendMessages(connections.getFirst(), "E" + "\0".repeat(5), "S")
+                        .getFirst())
+                .as("the row of the snapshot of Bind")
+                .endsWith("2000");
+        cluster.executeSql(0, "ALTER TABLE readings DROP PARTITION (device = 5000)");
+    }
+
+    @Test
+    void bufferedRowsWithKeysHoldOnlyChargedMemory() throws Exception {
+        cluster.executeSql(0, "CREATE TABLE tags (id int PRIMARY KEY); GRANT ALL ON tags TO analyst");
+        for (Connection connection : connections) {
+            LocalCluster.executeSql(connection, "BEGIN; INSERT INTO tags VALUES " + joinParts(5000, ",", "(1%d)"));
         }
+
+        checkHeap();
+    }
+
+    /** Sends protocol messages that the driver does not, and returns the responses. Each string is a type and a body. */
+    private static List<String> sendMessages(Connection connection, String... messages) throws Exception {
+        Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+        field.setAccessible(true);
+        PGStream stream =
+                (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+        for (String message : messages) {
+            stream.sendChar(message.charAt(0));
+            stream.sendInteger4(Integer.BYTES + message.length() - 1);
+            stream.send(message.substring(1).getBytes(StandardCharsets.US_ASCII));
+        }
+        stream.flush();
+        List<String> responses = new ArrayList<>();
+        for (char type = 0; type != 'Z'; ) {
+            type = (char) stream.receiveChar();
+            String body =
+                    new String(stream.receive(stream.receiveInteger4() - Integer.BYTES), StandardCharsets.US_ASCII);
+            if (type != 'S') { // A probe of the worker.
+                responses.add(type + body);
+            }
+        }
+        return responses;
     }
 
     /** Batches on their way to the spool's file, and records on their way to the history, are uncharged for a moment. */

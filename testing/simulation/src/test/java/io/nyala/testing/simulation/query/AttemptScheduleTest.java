@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
+import io.nyala.runtime.attempt.FaultDeadline;
 import io.nyala.runtime.attempt.RunOptions;
 import io.nyala.runtime.history.QueryDetail;
 import io.nyala.runtime.history.QueryHistory;
@@ -145,9 +146,11 @@ class AttemptScheduleTest {
         cluster.network.addPartition((sender, receiver) ->
                 sender.equals("worker-3") && receiver.startsWith("worker-") && !receiver.equals(COORDINATOR));
         Set<String> suspectNames = new HashSet<>();
+        FaultDeadline faultDeadline = new FaultDeadline();
         List<Integer> attemptCounts = new ArrayList<>();
         for (int index = 0; index < 2; index++) {
-            Run run = cluster.startQuery(COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), NO_HEDGING, suspectNames)
+            Run run = cluster.startQuery(
+                            COORDINATOR, createWideQuery(Shape.SHUFFLE, 5), NO_HEDGING, suspectNames, faultDeadline)
                     .awaitEnd(FAILURE_DEADLINE);
             assertThat(run.error).isNull();
             attemptCounts.add(run.supervisor.getAttemptCount());

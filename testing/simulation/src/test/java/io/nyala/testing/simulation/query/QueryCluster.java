@@ -10,6 +10,7 @@ import io.nyala.health.MembershipClient;
 import io.nyala.rpc.Registration;
 import io.nyala.runtime.attempt.AttemptRuntime;
 import io.nyala.runtime.attempt.EventQueue;
+import io.nyala.runtime.attempt.FaultDeadline;
 import io.nyala.runtime.attempt.QueryEnvironment;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.QuerySupervisor;
@@ -87,12 +88,17 @@ final class QueryCluster {
     }
 
     Run startQuery(String coordinatorName, ModelQuery query, RunOptions options) {
-        return startQuery(coordinatorName, query, options, new HashSet<>());
+        return startQuery(coordinatorName, query, options, new HashSet<>(), new FaultDeadline());
     }
 
-    /** @param suspectNames shared by the queries of one statement */
-    Run startQuery(String coordinatorName, ModelQuery query, RunOptions options, Set<String> suspectNames) {
-        return new Run(workers.get(coordinatorName), query, options, suspectNames);
+    /** @param suspectNames like faultDeadline, shared by the queries of one statement */
+    Run startQuery(
+            String coordinatorName,
+            ModelQuery query,
+            RunOptions options,
+            Set<String> suspectNames,
+            FaultDeadline faultDeadline) {
+        return new Run(workers.get(coordinatorName), query, options, suspectNames, faultDeadline);
     }
 
     /** Returns the hosted attempts and open streams of all running processes. */
@@ -129,13 +135,24 @@ final class QueryCluster {
         private final Queue<Runnable> events = new ArrayDeque<>();
         private Registration timer = () -> {};
 
-        private Run(Worker coordinator, ModelQuery query, RunOptions options, Set<String> suspectNames) {
+        private Run(
+                Worker coordinator,
+                ModelQuery query,
+                RunOptions options,
+                Set<String> suspectNames,
+                FaultDeadline faultDeadline) {
             this.process = coordinator.process();
             this.query = query;
             supervisor = new QuerySupervisor(
                     coordinator.runtime(),
                     new QueryEnvironment(
-                            "query", this, simulator.getRandom(), spools::createSpool, _ -> {}, suspectNames),
+                            "query",
+                            this,
+                            simulator.getRandom(),
+                            spools::createSpool,
+                            _ -> {},
+                            suspectNames,
+                            faultDeadline),
                     query.createRequest(options));
             events.add(() -> supervisor.startQuery(supervisor.createSchedule()));
             process.execute(this::pollSupervisor);

@@ -2,7 +2,11 @@ package io.nyala.testing.simulation.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.rpc.ConnectionClosedException;
+import io.nyala.rpc.ConnectionClosedException.Reason;
+import io.nyala.runtime.attempt.FaultDeadline;
 import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.simulation.MembershipCluster;
 import java.time.Duration;
@@ -46,7 +50,6 @@ class SilentWorkersTest {
 
     /** The seed decides how early the membership's probes start the silence timeout of a connection. */
     @Test
-    @KnownBug(id = "runtime-702", failure = "the time from the fault to the error of the statement")
     void errorComesWithinTheDeadlineOfOneFaultThatTwoQueriesOfAStatementMeet() {
         int workerCount = 16;
         RunOptions options = new RunOptions(3, 0, false, 0, false);
@@ -60,10 +63,12 @@ class SilentWorkersTest {
                 cluster.network.getProcess(name).pauseProcess();
             }
             Set<String> suspectNames = new HashSet<>();
+            FaultDeadline faultDeadline = new FaultDeadline();
 
-            QueryCluster.Run firstRun = cluster.startQuery("worker-0", firstQuery, options, suspectNames)
+            QueryCluster.Run firstRun = cluster.startQuery("worker-0", firstQuery, options, suspectNames, faultDeadline)
                     .awaitEnd(Duration.ofSeconds(30));
-            QueryCluster.Run secondRun = cluster.startQuery("worker-0", secondQuery, options, suspectNames)
+            QueryCluster.Run secondRun = cluster.startQuery(
+                            "worker-0", secondQuery, options, suspectNames, faultDeadline)
                     .awaitEnd(Duration.ofSeconds(30));
 
             assertThat(firstRun.error).isNull();
@@ -76,7 +81,6 @@ class SilentWorkersTest {
 
     /** One worker dies, and the others lose their links to each other, but not to the coordinator. */
     @Test
-    @KnownBug(id = "runtime-702", failure = "the time from the fault to the error of the query")
     void errorComesWithinTheDeadlineOfOneFaultThatCutsLinksBetweenOtherWorkers() {
         int workerCount = 16;
         ModelQuery query = ModelQuery.create(ModelQuery.Shape.SHUFFLE, workerCount, 5, 4);
@@ -94,6 +98,86 @@ class SilentWorkersTest {
             assertThat(run.elapsed)
                     .as("the time from the fault to the error of the query, with seed %d", seed)
                     .isLessThan(Duration.ofSeconds(15));
+        }
+    }
+
+    /** Each attempt's second file is on holders that its reader cannot reach, which it finds after the silence timeout and a tick. */
+    @Test
+    @KnownBug(id = "runtime-702", failure = "the time from the fault to the error of the query")
+    void errorComesWithinTheDeadlineOfOneFaultThatSilencesTheReplicasOfTwoAttempts() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.membership.getWorkerNames().forEach(name -> cluster.slowdowns.put(name, 7500));
+        cluster.isReplicaDamaged = (name, fileId) -> {
+            if (cluster.scanningWorkerNames.contains(name)) {
+                cluster.scanningWorkerNames.clear();
+                throw new ReplicaFailureException(
+                        "worker-7",
+                        fileId,
+                        "it is silent",
+                        new ConnectionClosedException(Reason.SILENCE, "no response"));
+            }
+            return false;
+        };
+
+        QueryCluster.Run run = cluster.startQuery(
+                        "worker-0",
+                        ModelQuery.create(ModelQuery.Shape.GATHER, WORKER_COUNT, 5, 1, 1, 1, 1),
+                        new RunOptions(3, 0, false, 0, false))
+                .awaitEnd(Duration.ofSeconds(30));
+
+        assertThat(run.error).isNotNull();
+        assertThat(run.elapsed)
+                .as("the time from the fault to the error of the query")
+                .isLessThan(Duration.ofSeconds(15));
+    }
+
+    @Test
+    void longThirdAttemptAnswersAfterADeathAndOneCutLink() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
+        cluster.network.getProcess("worker-4").killProcess();
+        cluster.network.addPartition((sender, receiver) ->
+                sender.equals("worker-2") && receiver.startsWith("worker-") && !receiver.equals("worker-0"));
+        cluster.membership.getWorkerNames().forEach(name -> cluster.slowdowns.put(name, 500));
+        ModelQuery query = ModelQuery.create(
+                        ModelQuery.Shape.SHUFFLE,
+                        WORKER_COUNT,
+                        5,
+                        IntStream.range(0, 240)
+                                .map(index -> index % WORKER_COUNT)
+                                .toArray())
+                .toWideShuffle();
+
+        QueryCluster.Run run = cluster.startQuery("worker-0", query, new RunOptions(3, 0, false, 0, false))
+                .awaitEnd(Duration.ofSeconds(60));
+
+        assertThat(run.error).isNull();
+        assertThat(run.supervisor.getAttemptCount()).isEqualTo(3);
+        assertThat(run.elapsed).isGreaterThan(Duration.ofSeconds(20));
+    }
+
+    /** The second query starts after the deadline of the first fault, and so has a retry for a worker that pauses then. */
+    @Test
+    void laterQueryOfALongStatementIsRetriedAfterANewFault() {
+        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
+        Set<String> suspectNames = new HashSet<>();
+        FaultDeadline faultDeadline = new FaultDeadline();
+        for (int number : List.of(1, 5)) {
+            cluster.network.getProcess("worker-" + number).pauseProcess();
+            ModelQuery query = ModelQuery.create(
+                    ModelQuery.Shape.GATHER,
+                    WORKER_COUNT,
+                    5,
+                    IntStream.generate(() -> number).limit(12).toArray());
+
+            QueryCluster.Run run = cluster.startQuery(
+                            "worker-0", query, new RunOptions(3, 0, false, 0, false), suspectNames, faultDeadline)
+                    .awaitEnd(Duration.ofSeconds(30));
+
+            assertThat(run.error).isNull();
+            assertThat(run.supervisor.getAttemptCount()).isEqualTo(2);
+            cluster.simulator.runFor(Duration.ofSeconds(10));
         }
     }
 
