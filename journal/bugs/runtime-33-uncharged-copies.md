@@ -35,9 +35,11 @@ The query starts again with permits on its workers, the coordinator included, wh
 | After | 0 | 11.9 | 7.0 |
 
 **Cost.** Such a query always restarts once, also on an idle cluster and however late it meets the page, and can then wait for large queries. That includes other programs' files with such pages.
-With `max_query_attempts = 1` nothing changes. The copies of a computed value are still not covered; 24 concurrent exports of one of 22 MB passed in one run.
+The same holds for a computed row of that size, so an aggregation that ends in one runs twice.
 
-**Test.** `SessionHeapTest.concurrentExportsOfALongValueWaitForMemory`. It replaces an intermittent known-bug test, and first checks that one of two queries on the value waits. That check failed without the limit on pages.
+**The remainders.** With `max_query_attempts = 1`, 23 of the 48 exports still failed on heaps of 400 MB, and 40 on 300 MB. Those queries now restart too ([runtime-900](runtime-900-burst-on-the-holders-of-one-file.md)).
+A computed value passes no page, so `ExchangeOutput` applies the same limit to the batch that it is about to encode. No failure of that case was reproduced: 288 exports of `repeat` and `string_agg` passed on two and three workers, since functions and aggregates charge their results.
+But two queries could each send such a value under a permit for none.
 
-**Open.** The known-bug test `LongValueSpoolTest` shows one cause: a spool holds 22 MiB of an unwritten value, and the pool counts 0 bytes. It does not show the 53200, which depends on the collector's timing.
-The failed attempt above charged this copy, so a pass of that test alone does not close the bug.
+**Test.** `LongValueTest` has the original 48 exports on two workers with 8 threads, also without retries and with a computed value. `SessionHeapTest.secondQueryOfALongValueWaitsForMemory` checks that one of two queries waits; each of its cases failed without its limit.
+They replace a known-bug test that required a spool to charge its unwritten copy, which the failed attempt above had shown to change nothing.

@@ -24,12 +24,17 @@ A refresh that reads its source for 4 s, and then waits 12 s, would explain the 
 The leader now announces at once that it lacks witnesses. `CatalogCalls` subtracts the part of the statement that overlaps this outage from its 13.5 s, and leaves each request at least 1 s.
 Failing every write once the outage is 10 s old was rejected, since one that begins shortly before the workers return would lose its wait.
 
-**Left.** The three calls of the last row. A keyed insert failed after 20.7 s: its query began only after 7 s, and then met two silences. `FaultDeadline` is per query, not per statement.
-A write failed after 16.1 s, and a read after 15.8 s; neither was traced. A replica or a link between other workers keeps the rule of two silences.
-Two known-bug cases of `SilentWorkersTest` show a statement of two queries, which fails after 16.0 s with the first seed, and cut links, with 15.0 to 16.0 s over ten seeds. No test covers a silent replica.
+**Several queries, and cut links.** In the simulation, a statement of two queries failed after 16.0 s, and a query between workers without links to each other after 15.0 to 16.0 s.
+The queries of a statement now share one `FaultDeadline`. A query that starts after the deadline forgets the fault, since its workers may have failed since.
+A probe's answer has the longest silence of the node's outgoing streams. Between 12.5 and 15 s after a fault, a retry fails if that is 4 s although all its nodes answer. A cut link that is found too late for that check gets no retry.
+Failing a retry that uses no processor time was built first and dropped: a query that sleeps, or waits for an object store, looks the same.
+
+**Left.** Two attempts that each meet silent replicas take two silences of up to 7.5 s; a reader does not report the silence of those connections. The known-bug case of `SilentWorkersTest` injects that error.
+The time before a statement's first query does not count either, as in the keyed insert of the last row that failed after 20.7 s. Counting it would deny a retry to every statement that has waited for a lock or a permit, since the start of a fault that no attempt has met is unknown.
+The other two calls of that row were not traced, and the run was not repeated.
 
 **Cost.** A query can fail at 13.5 s that a further attempt would have answered later. A long write that reaches its commit in an outage of the witnesses waits until that outage is 13 s old, and no longer a further 12 s.
-The announcement has one more field, which 0.5 neither sends nor reads.
+The announcement and the answer to a probe each have one more field, which 0.5 neither sends nor reads. A node that has finished and not yet delivered its rows is probed each second.
 
-**Test.** `SilentWorkersTest.errorComesWithinTheDeadlineOfOneFaultThatSeveralAttemptsMeet`, which takes 15.5 s on 0.5, and `IsolatedCoordinatorTest`.
+**Test.** `SilentWorkersTest.errorComesWithinTheDeadlineOfOneFaultThatSeveralAttemptsMeet`, which takes 15.5 s on 0.5, and `IsolatedCoordinatorTest`. Its cases of two queries and of cut links were known-bug tests; two more check that a long third attempt, and a later query, still answer.
 `CatalogCallsTest.timeThatOverlapsAnOutageOfTheWitnessesCounts` and `CommitOutcomeSimulationTest.workerLearnsTheAgeOfAnOutageOfTheWitnesses` were written with the rule, and never ran without it.

@@ -28,9 +28,11 @@ Other work loaded the machine, more so in the later runs.
 The five scripts of runtime-706 to 710 then passed once each with heaps of 2 GB and 990 sessions, that of runtime-706 on 100,000 partitions (990 right answers in 586 s, on four shared cores). No worker exited or logged a full heap.
 
 **Cost.** 300 exports of 4 MB on three workers with 1 GB took 20.9 and 20.3 s, against 20.2 and 19.5 s before. The freight baseline was not repeated.
-Short queries of over 256 KiB restart and wait for permits in a smaller burst than before, which caused [runtime-1241](runtime-1241-short-queries-waited-for-long-ones.md). Queries with `max_query_attempts = 1` cannot restart, and are still bounded only per coordinator.
+Short queries of over 256 KiB restart and wait for permits in a smaller burst than before, which caused [runtime-1241](runtime-1241-short-queries-waited-for-long-ones.md).
 
 **Test.** `SessionHeapTest.shortQueriesThatHoldLargePagesWaitForPermits` and `ExecutionEngineTest.batchesOfWaitingQueriesCountTowardGrowth` both failed with the counting turned off. `MemoryPoolTest` covers queries with permits.
 `HolderBurstTest` is the unchanged burst on nine workers, which failed in its one run before the fix, and passed in three of three with it. No test covers the size of the permits or of the windows.
 
-**Open.** `PermitSimulationTest.grownShortQueriesThatCannotRestartFitTheCapacityOfAWorker` is a known-bug test: a worker with a capacity of 1 GiB lets 100 queries of 32 MiB run. The same queries fit if they can restart.
+**Without retries.** A query with `max_query_attempts = 1` was not restarted, so each worker granted its permit at once. Nothing required that: a restart for memory is no failure, and every plan can run again.
+Such queries now restart like all others, and a large one no longer waits for its permits before its first start. A coordinator of 0.5 still sends requests that no worker refuses.
+The case of `shortQueriesThatHoldLargePagesWaitForPermits` with that setting failed before the change. It replaces a known-bug test that gave such a request directly to a worker.

@@ -3,6 +3,11 @@ package io.nyala.common;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,15 +59,43 @@ public final class FatalErrors {
                 .formatted(cause)
                 .getBytes(StandardCharsets.UTF_8);
         FileOutputStream errorOutput = new FileOutputStream(FileDescriptor.err);
+        Runnable nativeExit = linkNativeExit();
         return () -> {
             try {
                 errorOutput.write(line);
             } catch (IOException _) {
                 // The exit status remains.
             } finally {
+                if (isExitEnabled) {
+                    nativeExit.run();
+                }
+            }
+        };
+    }
+
+    /** Runtime.halt needs an operation of the JVM, which waits behind the full collection that every other thread requests. */
+    @SuppressWarnings("restricted")
+    private static Runnable linkNativeExit() {
+        Linker linker = Linker.nativeLinker();
+        MethodHandle call = linker.downcallHandle(FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT));
+        MemorySegment exitFunction = linker.defaultLookup().findOrThrow("_exit");
+        // The first call allocates, so it goes to a function without an effect.
+        callFunction(call, linker.defaultLookup().findOrThrow("abs"));
+        return () -> {
+            try {
+                callFunction(call, exitFunction);
+            } finally {
                 haltIfEnabled();
             }
         };
+    }
+
+    private static void callFunction(MethodHandle call, MemorySegment function) {
+        try {
+            call.invokeExact(function, EXIT_STATUS);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call the C function at " + function, e);
+        }
     }
 
     /** Halts without shutdown hooks, which would wait for the threads that have failed. */

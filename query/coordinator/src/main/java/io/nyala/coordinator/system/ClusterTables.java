@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,8 +135,9 @@ final class ClusterTables {
         SystemTable<TablePartition> partitions = SystemTable.ofRelations(
                 "partitions",
                 100,
-                (catalog, restrictions) -> streamTables(catalog, restrictions)
-                        .flatMap(table -> Partition.streamPartitions(table)
+                (catalog, restrictions) -> SystemTable.flatMapLazily(
+                        streamTables(catalog, restrictions),
+                        table -> Partition.streamPartitions(table)
                                 .map(partition -> new TablePartition(table, partition))));
         return addTableName(partitions, TablePartition::table)
                 .addLookups(
@@ -152,8 +154,9 @@ final class ClusterTables {
                 "files",
                 100,
                 (catalog, restrictions) -> Stream.concat(
-                        streamTablesAndLogs(catalog, restrictions)
-                                .flatMap(table -> streamStoredFiles(table.getManifests())
+                        SystemTable.flatMapLazily(
+                                streamTablesAndLogs(catalog, restrictions),
+                                table -> streamStoredFiles(table.getManifests())
                                         .map(file -> new TableFile(table, file))),
                         streamRetiredFilesOfBackup(catalog)));
         return addTableName(files, TableFile::table)
@@ -198,8 +201,9 @@ final class ClusterTables {
      */
     private static Stream<DataFile> streamStoredFiles(Collection<Manifest> manifests) {
         Set<Long> vectorFileIds = new HashSet<>();
-        return manifests.stream()
-                .flatMap(manifest -> manifest.getFiles().stream())
+        return SystemTable.flatMapLazily(
+                        manifests.stream(),
+                        manifest -> IntStream.range(0, manifest.getFileCount()).mapToObj(manifest::getFile))
                 .mapMulti((entry, files) -> {
                     files.accept(entry);
                     DeletionVector vector = entry.deletionVector();

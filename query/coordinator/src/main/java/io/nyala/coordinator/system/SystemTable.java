@@ -14,11 +14,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +76,27 @@ final class SystemTable<T> {
     static <T> SystemTable<T> ofRelations(String name, double rowsPerRelation, RowSupplier<T> supplier) {
         return new SystemTable<>(
                 name, snapshot -> rowsPerRelation * (snapshot.getRelations().size() + 50), supplier);
+    }
+
+    /** Like Stream.flatMap, whose iterator would buffer all rows of one parent, such as the files of a table. */
+    static <P, R> Stream<R> flatMapLazily(Stream<P> parents, Function<P, Stream<R>> mapper) {
+        Iterator<P> iterator = parents.iterator();
+        return StreamSupport.stream(
+                new Spliterators.AbstractSpliterator<R>(Long.MAX_VALUE, Spliterator.ORDERED) {
+                    private Spliterator<R> rows = Spliterators.emptySpliterator();
+
+                    @Override
+                    public boolean tryAdvance(Consumer<? super R> action) {
+                        while (!rows.tryAdvance(action)) {
+                            if (!iterator.hasNext()) {
+                                return false;
+                            }
+                            rows = mapper.apply(iterator.next()).spliterator();
+                        }
+                        return true;
+                    }
+                },
+                false);
     }
 
     /** Defines a relation for a kind of object that does not exist here, and that clients nevertheless query. */

@@ -192,7 +192,8 @@ public final class Transaction {
     /** @param repeater executes the statement again, and returns whether its command tag is the same. Null if that is impossible */
     public void finishStatement(@Nullable BooleanSupplier repeater) {
         labels.finishStatement();
-        statementRepeater = repeater;
+        // It holds the statement's syntax tree, which no quota counts between requests.
+        statementRepeater = isBlock() ? null : repeater;
     }
 
     /** Returns the repeater of the transaction's only statement, if the client can have seen no more of it than the command tag. */

@@ -42,6 +42,8 @@ final class AdmittedQuery {
     private static final long QUEUE_POLL_NANOS = 20_000_000;
     private static final long MAX_QUEUE_POLL_NANOS = 200_000_000;
     private static final long PERMIT_POLL_NANOS = 1_000_000_000;
+    /** The least estimate of system.files and system.partitions. */
+    private static final int MIN_LONG_LISTING_ROW_COUNT = 5000;
     /** Short queries need no permit, so they can displace an exclusive one until they have been restarted themselves. */
     private static final int MAX_RESTART_COUNT = 5;
 
@@ -124,7 +126,7 @@ final class AdmittedQuery {
 
     private AdmissionController.Slot requestSlot(QueryRequest request, QueryCost cost) {
         long roleLimit = RoleLimit.CONCURRENT_QUERIES.getValue(role);
-        return isCatalogQuery(request, cost) || isSingleRowQuery(request, cost)
+        return (isCatalogQuery(request, cost) && !readsLongListing(request)) || isSingleRowQuery(request, cost)
                 ? services.admission().requestCatalogSlot(owner, roleLimit)
                 : services.admission().requestSlot(owner, roleLimit, !cost.isLarge(), request.isWrite());
     }
@@ -194,6 +196,13 @@ final class AdmittedQuery {
                 && request.query().plan().fragments().stream()
                         .anyMatch(fragment ->
                                 PlanTraversal.containsNode(fragment.root(), PlanNode.VirtualScan.class::isInstance));
+    }
+
+    /** Such a query holds whole batches, so it counts toward the bound of running queries. */
+    private static boolean readsLongListing(QueryRequest request) {
+        return request.query().plan().fragments().stream()
+                .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.VirtualScan.class).stream())
+                .anyMatch(scan -> scan.table().estimateRowCount() >= MIN_LONG_LISTING_ROW_COUNT);
     }
 
     /** Such as a call of cancel_query. */

@@ -226,7 +226,7 @@ class SessionHeapTest {
     @ValueSource(
             strings = {
                 "SELECT max(step) FROM documents, generate_series(1, 1000000000000 + length(body)) step",
-                "SELECT repeat(md5(id::text), 700000) FROM notes WHERE id = 1 UNION ALL SELECT pg_sleep(3600)::text FROM notes WHERE id = 1"
+                "SELECT repeat(md5(id::text), 700000) FROM notes WHERE id = 1 UNION ALL SELECT step::text FROM generate_series(1, 1000000000000) step WHERE step % 7 > 7"
             })
     void secondQueryOfALongValueWaitsForMemory(String sql) throws Exception {
         cluster.executeSql(0, """
@@ -237,6 +237,19 @@ class SessionHeapTest {
         }
 
         waitUntil("one of two queries that hold the value waits", () -> countSessions("state = 'queued'") == 1);
+    }
+
+    @Test
+    void queriesOfTheFileListCountTowardTheBoundOfRunningQueries() {
+        for (Connection connection : connections) {
+            var _ = QueryCluster.startQuery(
+                    connection,
+                    "SELECT max(step) FROM system.files, generate_series(1, 1000000000000 + row_count) step");
+        }
+
+        waitUntil(
+                "a third of the queries wait for the coordinator",
+                () -> countSessions("queue_reason LIKE '%limit of running queries'") >= SESSION_COUNT / 3);
     }
 
     @Test
