@@ -15,6 +15,11 @@ Model testers had listed these. The first five are from [the state of 0.6](state
 | A view that uses `PIVOT` or `system.disks` fails on workers of 0.4 | Not changed. Such a view can only be created during the upgrade, and its queries fail on those workers until they are upgraded, as the same text would. No result is wrong |
 | Log collection and compaction are assigned to a worker whose disks have all failed | Fixed: [operations-1161](bugs/operations-1161-blocked-worker-keeps-scheduled-work.md) |
 | `createDirectories` can recreate a removed storage directory | Fixed: [operations-1022](bugs/operations-1022-removed-directory-is-recreated.md) |
-| `--keep` may delete an older archive after a transient read error | Fixed with [operations-700](bugs/operations-700-keep-counts-failed-backup.md), without a test of its own |
+| `--keep` may delete an older archive after a transient read error | Fixed with [operations-700](bugs/operations-700-keep-counts-failed-backup.md). `BackupDirectoryTest.keepSparesAnOlderBackupAfterAReadError` was added later, and never ran without that fix |
 | A view of 0.2 with `unnest(record[]) WITH ORDINALITY` | Fixed: [answer-712](bugs/answer-712-former-view-unnests-rows.md) |
-| Iceberg tables with deletes in a backup; the way back to 0.4 from level 6 | A model tester restored a backup of 0.5 with an Iceberg bitmap on 0.6. The only way back is a backup, as the manual says. Labels in a backup were not tried |
+| Iceberg tables with deletes in a backup; the way back to 0.4 from level 6 | A model tester restored a backup of 0.5 with an Iceberg bitmap on 0.6. The only way back is a backup, as the manual says. Two labelled transactions and a producer's write were each skipped when repeated in a restored copy |
+| An ordinary `CREATE TABLE AS` in a session with a temporary schema is marked as temporary | No defect. Its write is planned on a snapshot that has the new table. On real processes, its worker and another one were killed before the commit, and the other one's removal succeeded |
+| `--keep` on a machine without the data directory takes a clone for the original | Fixed: [operations-710](bugs/operations-710-copied-cluster-deletes-backups.md#third-fix-a-command-without-the-data-directory) |
+| A leftover `bootstrap-workers` makes a restore into a smaller cluster wait | Intended: a restore is a first start, and the wait names the setting. The deployment guide now says to remove it |
+| A missing data directory is reported as a full disk | Fixed: [operations-1424](bugs/operations-1424-spool-reports-full-disk.md) |
+| A killed restore can leave its pin | Fixed for a restore that is repeated: [operations-1423](bugs/operations-1423-interrupted-restore-leaves-pin.md) |

@@ -19,4 +19,6 @@
 The worker stops before the outcome is known, and no process can reach its directory afterwards. So the directory is the same whether the transaction commits or not, while the sources must be gone in one case and present in the other.
 Leaving them in place until the commit would expose the inodes of committed replicas to their writers, and import them twice. Refusing the removal would keep a lost machine in the cluster for good.
 
+A second review built nothing either. The expected failure needs the source at its path while its only machine is down, so any fix must leave it there until the commit, and then fails in the run that commits.
+
 Starting the removed worker once more returns the sources, before it exits. The expected failure now also checks that.

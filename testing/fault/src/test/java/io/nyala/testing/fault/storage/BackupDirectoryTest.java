@@ -356,6 +356,23 @@ class BackupDirectoryTest {
         source.query("DROP TABLE orders");
     }
 
+    /** A link to itself stands for an error of the mount, which says nothing about the archive. */
+    @Test
+    void keepSparesAnOlderBackupAfterAReadError() throws Exception {
+        source.query(CREATE_TABLE);
+        backups.createBackup(source).checkSuccess();
+        List<Path> dataFiles = backups.listFiles("files");
+        Path archive = backups.listFiles("metadata").getFirst();
+        source.query("TRUNCATE orders");
+        Files.delete(archive);
+        Files.createSymbolicLink(archive, archive.getFileName());
+
+        backups.createBackup(source, "--keep", 1).checkSuccess();
+
+        assertThat(archive).isSymbolicLink();
+        assertThat(dataFiles).isNotEmpty().allMatch(Files::exists);
+    }
+
     @Test
     void repeatedRestoreReplacesThePinOfAnInterruptedOne() throws Exception {
         backups.createBackup(source).checkSuccess();
