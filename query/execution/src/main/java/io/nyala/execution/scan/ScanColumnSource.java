@@ -1,5 +1,6 @@
 package io.nyala.execution.scan;
 
+import io.nyala.common.NyalaException;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.manifest.ExternalSource;
@@ -36,6 +37,7 @@ final class ScanColumnSource {
     private @Nullable ColumnReader reader;
 
     private @Nullable FileColumn readerColumn;
+    private @Nullable ScanSplit currentSplit;
 
     /** Null if the column is stored. */
     private @Nullable FlatVector constant;
@@ -71,6 +73,7 @@ final class ScanColumnSource {
 
     /** @param schema null only for a column that is not stored */
     void openFile(ScanSplit split, @Nullable FileSchema schema) {
+        currentSplit = split;
         if (column.partitionKeyIndex() >= 0) {
             setConstant(split.file().partitionValues().get(column.partitionKeyIndex()));
             return;
@@ -177,8 +180,13 @@ final class ScanColumnSource {
         }
         Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
         if (validatesValues) {
-            ValueValidator.validateValues(
-                    new Column(column.tableColumnId(), column.column().name(), type, false), values.toFlat());
+            FlatVector flatValues = values.toFlat();
+            try {
+                ValueValidator.validateValues(
+                        new Column(column.tableColumnId(), column.column().name(), type, false), flatValues);
+            } catch (NyalaException e) {
+                throw Objects.requireNonNull(currentSplit).addUrl(e);
+            }
         }
         return values;
     }

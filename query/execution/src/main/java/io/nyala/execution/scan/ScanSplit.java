@@ -71,14 +71,18 @@ public record ScanSplit(
 
     /** Returns error, which a read of the file has thrown, with the URL of an external file. */
     NyalaException describeError(NyalaException error) {
-        if (!(file instanceof DataFile data && data.isExternal())) {
+        if (!file.isExternal()) {
             return error;
-        }
-        String url = ExternalSource.decodeSource(data.externalSource()).url();
-        if (error instanceof InexactValueException) {
-            return StorageErrors.addFileName(url, error)
+        } else if (error instanceof InexactValueException) {
+            return addUrl(error)
                     .withHint("To accept the loss, run ALTER EXTERNAL TABLE ... SET (allow_rounding = true).");
         }
-        return error instanceof ParquetFormatException ? StorageErrors.addFileName(url, error) : error;
+        return error instanceof ParquetFormatException ? addUrl(error) : error;
+    }
+
+    /** The file must be external. */
+    NyalaException addUrl(NyalaException error) {
+        return StorageErrors.addFileName(
+                ExternalSource.decodeSource(file.getDataFile().externalSource()).url(), error);
     }
 }

@@ -1,12 +1,15 @@
 package io.nyala.testing.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.external.store.ConnectionsFile;
 import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.parquet.ByteRange;
+import io.nyala.testing.harness.CommandRun;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -14,25 +17,39 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Util;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 
 /** The values, statistics and directories of a Parquet tree give the right answer, or an error. */
 class ForeignValuesTest extends LakeTestBase {
+    /** A column that holds a value at some depth, and the expression that selects that value. */
+    private record Position(String name, String valueFormat, String typeFormat, String access) {}
+
+    private static final List<Position> POSITIONS = List.of(
+            new Position("plain", "%s", "%s", "plain"),
+            new Position("fields", "{'f': %s}", "struct(f %s)", "(fields).f"),
+            new Position("elements", "[%s]", "%s[]", "elements[1]"),
+            new Position("by_number", "map([1], [%s])", "map(int, %s)", "by_number[1]"),
+            new Position("by_value", "map([%s], [1])", "map(%s, int)", "(map_keys(by_value))[1]"));
+
     @BeforeAll
     static void startServers() throws IOException {
         startCluster(1, "", Map.of());
@@ -49,6 +66,100 @@ class ForeignValuesTest extends LakeTestBase {
         execute(formatCreate() + " WITH (allow_rounding = " + allowsRounding + ")");
         assertThat(queryRows("SELECT id FROM e")).containsExactly("1");
         assertFails("CREATE TABLE copied AS TABLE e", "22008").hasMessageContaining("column \"c");
+    }
+
+    /** Each row has a value in DuckDB's syntax, the declared type, and the text or SQLSTATE that every path must give. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            255::utinyint                                 | smallint      | 255
+            (-9223372036854775808)::bigint                | bigint        | -9223372036854775808
+            18446744073709551615::ubigint                 | numeric(20,0) | 18446744073709551615
+            '-inf'::float                                 | real          | -Infinity
+            '5e-324'::double                              | float8        | 5e-324
+            DATE '5874897-12-31'                          | date          | 5874897-12-31
+            '1969-12-31 23:59:59.999'::timestamp_ms       | timestamp     | 1969-12-31 23:59:59.999
+            TIME '24:00:00'                               | time          | 24:00:00
+            INTERVAL '1 month 3 ms'                       | interval      | 1 mon 00:00:00.003
+            'NULL'                                        | text          | NULL
+            unhex('ff00')                                 | bytea         | \\xff00
+            DATE '5874898-01-01'                          | date          | ERROR 22008
+            '-infinity'::timestamp                        | timestamp     | ERROR 22008
+            '2026-01-01 00:00:00.0000005'::timestamp_ns   | timestamp     | ERROR 22000
+            'abc'                                         | varchar(2)    | ERROR 22001
+            unhex('ff')                                   | text          | ERROR 22021
+            """)
+    void edgeValueHasOneOutcomeInEveryPositionAndOnEveryPath(String value, String type, String expected)
+            throws Exception {
+        boolean isRefused = expected.startsWith("ERROR ");
+        // One refused value would hide the outcome of the other positions in its file.
+        List<List<Position>> groups =
+                isRefused ? POSITIONS.stream().map(List::of).toList() : List.of(POSITIONS);
+        for (List<Position> positions : groups) {
+            Path file = writeParquet(
+                    directory.resolve("a.parquet"),
+                    "SELECT "
+                            + formatList(
+                                    positions,
+                                    position -> position.valueFormat.formatted(value) + " AS " + position.name));
+            Path importedFile = Files.createDirectories(
+                            cluster.getImportDirectory(cluster.getWorkerNames().getFirst())
+                                    .resolve(schemaName))
+                    .resolve("a.parquet");
+            Files.deleteIfExists(importedFile);
+            Files.copy(file, importedFile);
+            String columns =
+                    formatList(positions, position -> position.name + " " + position.typeFormat.formatted(type));
+            execute("DROP TABLE IF EXISTS e, t; CREATE TABLE t (%s)".formatted(columns));
+            Map<String, ThrowingCallable> actionsByPath = Map.of(
+                    "external table",
+                            () -> execute(formatCreate().replace(" STORED", " (" + columns + ") STORED")
+                                    + "; INSERT INTO t TABLE e"),
+                    "IMPORT FILES", () -> execute("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "'"),
+                    "COPY",
+                            () -> connection
+                                    .unwrap(PGConnection.class)
+                                    .getCopyAPI()
+                                    .copyIn(
+                                            "COPY t FROM STDIN (FORMAT parquet)",
+                                            new ByteArrayInputStream(Files.readAllBytes(file))),
+                    "nyala load",
+                            () -> CommandRun.executeCommand(
+                                            "load", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", file)
+                                    .checkSuccess());
+            actionsByPath.forEach((path, action) -> {
+                if (isRefused) {
+                    assertThatThrownBy(action, "%s", path)
+                            .hasMessageContainingAll(
+                                    path.equals("COPY") ? "" : "a.parquet", "column \"" + positions.getFirst().name)
+                            .matches(error -> !(error instanceof SQLException refusal)
+                                    || expected.endsWith(refusal.getSQLState()));
+                } else {
+                    assertThatCode(action).as(path).doesNotThrowAnyException();
+                }
+            });
+            assertThat(queryRows("SELECT unnest(ARRAY[%s]) FROM t"
+                            .formatted(formatList(positions, position -> position.access + "::text"))))
+                    .isEqualTo(Collections.nCopies(isRefused ? 0 : actionsByPath.size() * positions.size(), expected));
+        }
+    }
+
+    /** psql drops the rest of a line at a zero byte, so the dump of such a value would restore other rows. */
+    @Test
+    void textWithAZeroByteIsReadButNotStored() throws Exception {
+        writeParquet(
+                directory.resolve("a.parquet"), "SELECT 'é' || chr(0) AS note, {'tags': [note]} AS parts, 'é' AS name");
+        execute(formatCreate());
+        assertThat(queryRows("SELECT length(note) FROM e")).containsExactly("2");
+        assertFails("CREATE TABLE t AS SELECT note FROM e", "22021").hasMessageContaining("column \"note\"");
+        assertFails("CREATE TABLE t AS SELECT parts FROM e", "22021").hasMessageContaining("column \"parts.tags\"");
+        execute("""
+                CREATE TABLE t AS SELECT regexp_replace(note, '\\x00', '', 'g') AS note, name::char(2), NULL::text AS missing,
+                    convert_to(name, 'UTF8') || '\\x00' AS bytes, to_json(name), CASE WHEN name = '' THEN parts END AS parts FROM e""");
+        assertThat(queryRows("SELECT note FROM t")).containsExactly("é");
+    }
+
+    private static String formatList(List<Position> positions, Function<Position, String> formatter) {
+        return positions.stream().map(formatter).collect(Collectors.joining(", "));
     }
 
     @Test
