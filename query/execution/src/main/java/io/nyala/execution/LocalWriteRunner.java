@@ -35,7 +35,7 @@ public record LocalWriteRunner(ExecutionEngine engine) implements SortingWriter 
                 Map.of(),
                 new LocalResultSink(results::add),
                 FragmentAssignment.AUTOMATIC_INSTANCE_COUNT,
-                new WriteContext(new FileIdRange(writeId)));
+                new WriteContext(new FileIdRange(writeId), false));
         EvaluationContext context = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
         Futures.awaitResult(
                 engine.startMaintenance(List.of(assignment), context).getCompletionFuture());

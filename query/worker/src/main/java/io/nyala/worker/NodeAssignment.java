@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param routes replaces nodeCounts, fileTallies and FragmentWork.receivers for an exchange that is routed by file bounds
  * @param backup null unless this is a backup scan for the node nodeIndex
  * @param writeId 0 unless the plan writes files
+ * @param validatesText as in WriteContext
  * @param aggregateKeys the cache keys of partial aggregates, by the id of their fact scan
  */
 public record NodeAssignment(
@@ -34,6 +35,7 @@ public record NodeAssignment(
         EvaluationContext context,
         int instancesPerNode,
         long writeId,
+        boolean validatesText,
         boolean isProfiled,
         ResourceRequest resources,
         List<Integer> nodeCounts,
@@ -53,6 +55,7 @@ public record NodeAssignment(
         return writeId == 0
                 ? null
                 : new WriteContext(
-                        new FileIdRange(writeId, nodeIndex * sequenceCount, (nodeIndex + 1) * sequenceCount));
+                        new FileIdRange(writeId, nodeIndex * sequenceCount, (nodeIndex + 1) * sequenceCount),
+                        validatesText);
     }
 }

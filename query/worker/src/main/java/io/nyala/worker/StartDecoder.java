@@ -47,6 +47,7 @@ public final class StartDecoder {
                 context,
                 start.getInstancesPerNode(),
                 start.getWriteId(),
+                start.getValidatesText(),
                 start.getIsProfiled(),
                 // The output of a backup scan is bounded, so it needs no permit.
                 start.hasBackup()

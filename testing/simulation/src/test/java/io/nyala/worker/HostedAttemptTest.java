@@ -171,6 +171,7 @@ class HostedAttemptTest {
                             1,
                             0,
                             false,
+                            false,
                             ResourceRequest.getDefaultInstance(),
                             List.of(1),
                             List.of(FileTally.EMPTY),

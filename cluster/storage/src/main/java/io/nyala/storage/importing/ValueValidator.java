@@ -12,6 +12,7 @@ import io.nyala.vector.ListVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.ValueRanges;
+import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.InternalChars;
 import io.nyala.vector.type.Names;
@@ -41,6 +42,27 @@ public final class ValueValidator {
             }
         }
         validateVector(column.name(), column.type(), vector);
+    }
+
+    /** Throws unless all text in values, at any depth, is UTF-8 without zero bytes. */
+    public static void validateEncoding(String name, DataType type, Vector values) {
+        if (!type.containsKind(kind -> kind.isCharacter() || kind.isJson())) {
+            return;
+        }
+        FlatVector vector = values.toFlat();
+        if (vector instanceof BytesVector) {
+            validateVector(name, DataType.TEXT, vector);
+        } else if (vector instanceof ListVector lists) {
+            validateEncoding(
+                    name,
+                    type.getElementType(),
+                    lists.compactElements(lists.size()).elements());
+        } else if (vector instanceof StructVector structs) {
+            for (int index = 0; index < structs.fields().length; index++) {
+                validateEncoding(
+                        name + "." + type.getFieldName(index), type.getChildType(index), structs.getField(index));
+            }
+        }
     }
 
     public static NyalaException createNullError(Column column) {

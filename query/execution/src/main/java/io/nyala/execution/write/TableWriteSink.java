@@ -9,6 +9,7 @@ import io.nyala.metadata.column.Column;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableWrite;
 import io.nyala.storage.FileWriteAccess;
+import io.nyala.storage.importing.ValueValidator;
 import io.nyala.storage.layout.SortOrder;
 import io.nyala.storage.layout.WriteLayout;
 import io.nyala.storage.write.TableWriter;
@@ -30,6 +31,10 @@ public final class TableWriteSink implements WriteSinkFactory {
 
     private final TableWriter writer;
     private final int[] inputIndexes;
+
+    /** Empty unless the WriteContext validates text. */
+    private final List<Column> validatedColumns;
+
     private final MemoryReservation reservation;
     private final CompletableFuture<Batch> output = new CompletableFuture<>();
 
@@ -37,9 +42,11 @@ public final class TableWriteSink implements WriteSinkFactory {
     private long grantedBytes;
 
     public TableWriteSink(FileWriteAccess store, TableWrite write, WriteContext writeContext, OperatorContext context) {
+        WriteLayout layout = createLayout(write);
+        validatedColumns = writeContext.validatesText() ? layout.columns() : List.of();
         writer = new TableWriter(
                 store,
-                createLayout(write),
+                layout,
                 writeContext.fileIds(),
                 TableWrites.getSortKeys(write).isEmpty() ? null : new SortOrder(write.sortColumnIds()));
         inputIndexes = write.columns().stream()
@@ -56,6 +63,12 @@ public final class TableWriteSink implements WriteSinkFactory {
             public void pushBatch(Batch batch) {
                 Vector[] columns =
                         Arrays.stream(inputIndexes).mapToObj(batch::getColumn).toArray(Vector[]::new);
+                for (int index = 0; index < validatedColumns.size(); index++) {
+                    ValueValidator.validateEncoding(
+                            validatedColumns.get(index).name(),
+                            validatedColumns.get(index).type(),
+                            columns[index]);
+                }
                 Batch rows = new Batch(columns, batch.rowCount());
                 growBuffers(writer.getRetainedBytes() + rows.getRetainedBytes());
                 writer.appendBatch(rows);

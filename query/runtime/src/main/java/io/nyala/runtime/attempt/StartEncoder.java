@@ -135,6 +135,7 @@ final class StartEncoder {
                 request.context(),
                 request.options().instancesPerNode(),
                 writeId,
+                writesExternalValues(),
                 request.options().isProfiled(),
                 request.resources(),
                 schedule.nodesByFragmentId().stream().map(List::size).toList(),
@@ -238,6 +239,7 @@ final class StartEncoder {
                 .setStatementStartMicros(context.statementStartMicros())
                 .setInstancesPerNode(request.options().instancesPerNode())
                 .setWriteId(writeId)
+                .setValidatesText(writesExternalValues())
                 .addAllSuspectNames(suspectNames)
                 .setResources(request.resources())
                 .putAllAggregateKeys(request.cachedAggregates().keys())
@@ -313,6 +315,12 @@ final class StartEncoder {
             }
         }
         return spec.build();
+    }
+
+    private boolean writesExternalValues() {
+        return writeId != 0
+                && request.query().scans().values().stream()
+                        .anyMatch(scan -> scan.table().isExternal());
     }
 
     private ColumnMapping getMapping(int scanId, ScanFile file) {

@@ -132,8 +132,8 @@ class PermitSimulationTest {
 
     private static NodeAssignment createAssignment(ResourceRequest resources) {
         return new NodeAssignment(
-                1, "query", 0, 1, null, 1, 0, false, resources, List.of(), List.of(), null, null, List.of(), Map.of(),
-                Map.of());
+                1, "query", 0, 1, null, 1, 0, false, false, resources, List.of(), List.of(), null, null, List.of(),
+                Map.of(), Map.of());
     }
 
     private void startCluster(long seed) {
