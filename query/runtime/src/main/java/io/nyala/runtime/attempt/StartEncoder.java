@@ -319,7 +319,7 @@ final class StartEncoder {
 
     private boolean writesExternalValues() {
         return writeId != 0
-                && request.query().scans().values().stream()
+                && request.query().scans().stream()
                         .anyMatch(scan -> scan.table().isExternal());
     }
 
