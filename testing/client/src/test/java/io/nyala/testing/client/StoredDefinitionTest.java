@@ -239,6 +239,19 @@ class StoredDefinitionTest extends ClientTestBase {
         }
     }
 
+    /** pg_dump writes USING (qual), which must not be nested more deeply than the original. */
+    @ParameterizedTest
+    @ValueSource(strings = {"n > 0", "(n > 0) AND (n < 9)", "(SELECT true)", "(n, 1) = (1, n)"})
+    void policyKeepsItsTextWhenItIsDefinedAgain(String condition) throws SQLException {
+        execute("CREATE TABLE numbers (n int)", "CREATE POLICY positive ON numbers USING (" + condition + ")");
+        String sql = "SELECT qual FROM pg_policies WHERE schemaname = current_schema AND tablename = 'numbers'";
+        List<String> expectedTexts = query(sql);
+
+        execute("ALTER POLICY positive ON numbers USING (" + expectedTexts.getFirst() + ")");
+
+        assertThat(query(sql)).isEqualTo(expectedTexts);
+    }
+
     @Test
     void literalsOfExistingObjectsAndOfNumbersAreNotRefused() throws SQLException {
         execute("CREATE TEMPORARY TABLE scratch (x int)", """

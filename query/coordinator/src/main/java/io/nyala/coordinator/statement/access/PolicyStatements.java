@@ -22,6 +22,7 @@ import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.parser.SourceToken;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
@@ -127,17 +128,29 @@ public final class PolicyStatements {
                         : bindCondition(clauses.checkText(), table, context));
     }
 
+    /** A dump has the stored parentheses of a condition inside those of USING, so each restore would add a level of nesting. */
+    private static boolean isParenthesized(String conditionText) {
+        int depth = 0;
+        for (SourceToken token : SourceToken.listTokens(conditionText)) {
+            depth += token.syntax().equals("(") ? 1 : token.syntax().equals(")") ? -1 : 0;
+            if (depth == 0) {
+                return token.syntax().equals(")") && token.endIndex() == conditionText.length();
+            }
+        }
+        return false;
+    }
+
     private static ViewDefinition bindCondition(String conditionText, TableMetadata table, StatementContext context) {
         if (context.getParameters() instanceof Parameters.Bound bound
                 && !bound.values().isEmpty()) {
             throw new NyalaException(SqlState.UNDEFINED_PARAMETER, "the condition of a policy cannot have parameters");
         }
         SnapshotScope scope = context.getScope();
-        String queryText = "SELECT 1 FROM %s.%s WHERE (%s)"
+        String queryText = "SELECT 1 FROM %s.%s WHERE %s"
                 .formatted(
                         SqlQuoting.quoteIdentifier(scope.getSnapshot().getSchemaName(table)),
                         SqlQuoting.quoteIdentifier(table.getName()),
-                        conditionText);
+                        isParenthesized(conditionText) ? conditionText : "(" + conditionText + ")");
         Analyzer.AnalyzedView view;
         try {
             view = scope.analyzer().analyzeView(SqlParser.parseQuery(queryText));
