@@ -206,8 +206,7 @@ public final class PlansCommand implements Runnable {
         QueryCost cost = QueryCost.estimateCost(plan);
         ResourceRequest request = cost.createRequest(
                 new Role(1, "analyst", false, true, null, List.of()),
-                cost.isLarge() ? Admission.OPTIMISTIC : Admission.NONE,
-                true);
+                cost.isLarge() ? Admission.OPTIMISTIC : Admission.NONE);
         return schedule.participants().stream()
                 .filter(node -> cost.isLarge()
                         && QueryCost.needsPermit(
