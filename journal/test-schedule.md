@@ -19,4 +19,4 @@ The failures were [commit-1020](bugs/commit-1020-probe-reads-all-sockets.md), [c
 | Test | Wrong assumption | Replacement |
 |---|---|---|
 | `PowerLossTest`, through the history checker | A client notices the kill of its coordinator during the fault. With the AOT cache a whole outage took 6.3 s, within a client's pause of 8 s | A call records when its connection was opened. 08006 is explained by a later kill of that coordinator, and `HistoryTest` plants the cases that are not |
-| `MetadataVisibilityTest` | A file has a replica on the worker that wrote it. Its id selects three of four workers, and the loads of the system logs shift the ids | The set-up writes until that worker has one. Other tests with four or more workers were not searched for this |
+| `MetadataVisibilityTest` | A file has a replica on the worker that wrote it. Its id selects three of four workers, and the loads of the system logs shift the ids | The set-up writes until that worker has one. [No other test](restored-tests.md#intermittent-failures) was found with this assumption |
