@@ -61,3 +61,12 @@ A second model reviewer, which wrote none of them, read these changes between 73
 | `ImportMembershipTest` | Stricter | It reads the source's existence at the same step. A failure of the added remedy does not count as the known bug |
 | `DumpTest` | Stricter | It still compares the rows after two plain restores, and again after one with quoted identifiers |
 | `CsvChunksTest` | As strict | The expected rows follow the new rule that CR CR LF is one line break, by a pattern that shares no code with the product. The seed, rounds and bounds are the same |
+
+## The two tests that were restored
+
+| Case | Now |
+|---|---|
+| runtime-33 | `LongValueTest` has the original workload: 48 exports in 24 sessions, on two workers with 8 threads and heaps of 400 MiB. `SessionHeapTest` keeps the check of the wait |
+| runtime-703 | `PermitSimulationTest.furtherRoleGetsItsPermitWithin10SecondsBesideLongQueries` has the original 13 roles and 10 s in virtual time, with the real permit client and server. `OverloadTest` still shows on real workers that the wait ends |
+
+Their author wrote this section; no other model has checked them.

@@ -43,4 +43,13 @@ The runs show that nothing is refused; they are too noisy to show a cost.
 | Before | 2,064 | 0 | 0 | 33.7 | 362 |
 | After | 2,010 | 0 | 0 | 36.6 | 208 |
 
-**Left.** A burst through many coordinators still fills the few holders of one file ([runtime-900](bugs/runtime-900-burst-on-the-holders-of-one-file.md)). No fleet has run these changes.
+**Left.** A burst through many coordinators, which filled the few holders of one file, was fixed later ([runtime-900](bugs/runtime-900-burst-on-the-holders-of-one-file.md)). No fleet has run these changes.
+
+## Later leads
+
+| Lead | Result |
+|---|---|
+| The plan of an unexecuted portal; the unchecked rows of an `INSERT` | [runtime-1442](bugs/runtime-1442-uncharged-portals-and-keys.md) |
+| Statements at the limits through `pg_dump` | [load-1443](bugs/load-1443-policy-gains-parentheses.md) |
+| Cache hits skip admission | No defect was found. A cached result has at most 1 MiB, and goes through the result spool. 900 sessions each sent a query with such a result three times, and did not read it for 5 s. On a heap of 400 MB all 2,700 had their 1,000 rows, with 0.75 s of collections. A slow or blocked spool disk was not tried; hits would then queue up to 1 MiB per session |
+| A refresh of 1,280 footers of 4.6 MB takes 333 s | Not repeated. It parses 5.9 GB of metadata one footer at a time, which is the recorded cost of [lake-707](bugs/lake-707-refresh-exhausts-heap.md), and breaks no promise |

@@ -10,4 +10,4 @@
 
 **Cost.** Such a query can wait while its coordinator is at the bound, as can one of a large table of `pg_catalog` in a cluster with many relations. `system.queries` and `pg_stat_activity` do not.
 
-**Test.** `SessionHeapTest.queriesOfTheFileListCountTowardTheBoundOfRunningQueries`, which never ran without the fix. No test covers the buffering.
+**Test.** `SessionHeapTest.queriesOfTheFileListCountTowardTheBoundOfRunningQueries`, which never ran without the fix. No test covers the buffering. The finder's script passed once: 300 answers in 32 s.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `FatalErrorsTest` checks the status of that exit, as before. No test in the project shows the delay.
+**Test.** `FatalErrorsTest` checks the status of that exit, as before. No test in the project shows the delay. In one run of the finder's script the process ended within 0.4 s of its message.

@@ -38,6 +38,12 @@ final class RequestThrottle {
         admitText(parsed.text());
     }
 
+    /** Call it before a step that takes as long as the analysis of a long text. */
+    void admitStep() {
+        textLength += MAX_FREE_LENGTH;
+        admitText("");
+    }
+
     /** Call it before text is parsed. */
     void admitText(String text) {
         textLength += text.length() + STATEMENT_OVERHEAD_LENGTH;

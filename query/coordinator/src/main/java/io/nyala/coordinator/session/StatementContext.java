@@ -282,6 +282,11 @@ public final class StatementContext {
         }
     }
 
+    /** Waits until the session's thread may compute a further batch beside the reads of other roles. */
+    public void admitLongStep() {
+        session.getThrottle().admitStep();
+    }
+
     /** Writes the transaction's buffered rows to files. */
     public void flushRows() {
         PendingChanges pending = getTransaction().getPendingChanges();

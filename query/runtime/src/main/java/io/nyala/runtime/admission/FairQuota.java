@@ -119,7 +119,7 @@ public final class FairQuota {
         grants.forEach(grant -> grant.complete(null));
     }
 
-    /** Within a group, the accounts that hold bytes go first, and otherwise only a request of at most half the size overtakes. */
+    /** Within a group, the accounts that hold the most go first, and otherwise only a request of at most half the size overtakes. */
     @GuardedBy("this")
     private List<CompletableFuture<Void>> grantRequests() {
         List<CompletableFuture<Void>> grants = new ArrayList<>();
@@ -130,7 +130,8 @@ public final class FairQuota {
             waitingBytes += account.heldBytes;
         }
         List<Account> candidates = new ArrayList<>(waiters);
-        candidates.sort(Comparator.comparing(account -> account.heldBytes == 0));
+        // If holders grew in turns, they would take the whole quota before one of them stops waiting.
+        candidates.sort(Comparator.comparingLong(account -> -account.heldBytes));
         Map<Integer, Long> minBlockedBytesByGroupId = new HashMap<>();
         for (Account account : candidates) {
             long freeBytes = getLimitBytes() - usedBytes;

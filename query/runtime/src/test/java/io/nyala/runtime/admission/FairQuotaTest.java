@@ -48,6 +48,25 @@ class FairQuotaTest {
         assertThat(quota.openAccount().growTo(LIMIT_BYTES / 4, 2, false)).isDone();
     }
 
+    /** Each statement is planned in steps, and then keeps its memory while it waits for a slot of its resource group. */
+    @Test
+    void aBacklogThatGrowsInStepsLeavesRoomForAnotherGroup() {
+        List<Account> holders = new ArrayList<>();
+        Account next = quota.openAccount();
+        while (next.growTo(10, 1, false).isDone()) {
+            holders.add(next);
+            next = quota.openAccount();
+        }
+        for (Account holder : holders) {
+            CompletableFuture<Void> grant = holder.growTo(12, 1, false);
+            for (long totalBytes : List.of(20L, 30L, 40L, 50L)) {
+                grant = grant.thenCompose(_ -> holder.growTo(totalBytes, 1, false));
+            }
+        }
+
+        assertThat(quota.openAccount().growTo(50, 2, false)).isDone();
+    }
+
     @Test
     void oneAccountAtATimeExceedsTheLimit() {
         Account first = quota.openAccount();

@@ -43,6 +43,9 @@ public record ShowPartitionsCommand(Statement.ShowPartitions show) implements Co
                     .gather(Gatherers.windowFixed(Batch.TARGET_ROW_COUNT))
                     .forEach(rows -> {
                         context.awaitResult(spool.getWritableFuture().copy());
+                        if (rows.size() == Batch.TARGET_ROW_COUNT) {
+                            context.admitLongStep();
+                        }
                         spool.broadcastBatch(Batch.fromRows(types, rows));
                     });
         } catch (RuntimeException | Error e) {
