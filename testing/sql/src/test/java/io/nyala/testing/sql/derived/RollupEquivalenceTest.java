@@ -13,6 +13,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** A query has the same rows and the same SQLSTATE with a rollup as without. */
@@ -85,6 +87,33 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
                 "the files without failing values are covered",
                 () -> readCounter("SELECT sum(wide_integer) FROM readings WHERE is_valid", "rollup files") > 0);
         checkExcludedRows(calls);
+    }
+
+    /** The calls are those of wide_float, for which every sum and moment overflows. The advisor would drop a rollup that skips most files. */
+    @Test
+    void everyAggregateIgnoresExcludedRowsOfAnAutomaticRollup() throws SQLException {
+        execute("CREATE TABLE readings PARTITIONED BY (part_number) AS " + READINGS);
+        String results = createRollupOfAllAggregates().stream()
+                .filter(call -> call.endsWith("(wide_float)"))
+                .map(call -> call + " IS NULL")
+                .collect(Collectors.joining(", "));
+        execute("""
+                DROP ROLLUP totals;
+                INSERT INTO readings (sensor, part_number, is_valid, wide_float) SELECT 0, 3 + i % 8, true, 2 FROM generate_series(1, 4100000) i""");
+        String sql = "SELECT " + results
+                + " FROM readings WHERE is_valid AND sensor IN (SELECT 1 - sensor FROM faulty_sensors)";
+        createAutomaticRollup(sql);
+        Await.waitUntil("a file is covered", () -> {
+            execute("SET query_cache_tag = '%s'".formatted(UUID.randomUUID()));
+            assertThat(checkOutcome(sql)).startsWith("[");
+            return readCounter(
+                            "SELECT sum(wide_float) FROM readings WHERE is_valid AND part_number >= 3", "rollup files")
+                    > 0;
+        });
+        assertThat(execute("EXPLAIN " + sql)).contains("using rollup automatic_");
+        execute("SET query_cache_tag = 'covered'");
+        assertThat(checkOutcome(sql)).startsWith("[");
+        assertThat(checkOutcome(sql.replace("1 - sensor", "sensor"))).isEqualTo("22003");
     }
 
     @Test
