@@ -18,6 +18,10 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 | A rename that reuses a name of the name mapping | [lake-1109](bugs/lake-1109-reused-name-in-name-mapping.md) |
 | Two spellings of a key that the files store | [lake-1110](bugs/lake-1110-two-spellings-of-a-stored-key.md) |
 | Wrong statistics from Polars | [lake-1143](bugs/lake-1143-float-bounds-of-polars.md) |
+| An index on Hive timestamps keeps old zone rules; a rollup does not | [lake-1460](bugs/lake-1460-index-keeps-old-zone-rules.md) |
+| Several former names in a name mapping | [lake-1461](bugs/lake-1461-several-former-names.md) |
+| Overloads with two untyped arguments | [answer-1462](bugs/answer-1462-other-overload-than-postgres.md) |
+| Four silent buckets | [lake-1463](bugs/lake-1463-silent-buckets-hold-all-connections.md) |
 
 ## Fixed earlier
 
@@ -46,7 +50,7 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 | `DROP INDEX` after `CREATE INDEX` on a temporary table | Run. The notice says that no index was created, so `DROP INDEX` fails with 42704, or drops a permanent index of that name. No result depends on an index. `docs/indexes.md` now says that the name stays free |
 | An external table of 0.5 that declares and excludes one column | Read. The definition contradicts itself. The exclusion wins, since it may protect the values, and the changelog says so |
 | A catalog's rename onto an unrestricted table | Read. Privileges belong to the name, which a job relies on when it swaps a private staging table into place. Whoever may rename in the catalog could also copy the rows. Now documented |
-| A store that trickles bytes | Read. Since lake-826 it delays only its own bucket, unless four such buckets hold all connections. Slow requests are sent twice, and `statement_timeout` bounds a query. A minimum rate would fail slow links that work |
+| A store that trickles bytes | Read. Since lake-826 and lake-1463 it delays only its own bucket. Slow requests are sent twice, and `statement_timeout` bounds a query. A minimum rate would fail slow links that work |
 | `date` followed by `timestamp` fails a refresh | Run. It fails with 42804, names the file and column, and changes nothing. Stored bounds and partition values count days, so `ALTER COLUMN` has no such widening either. A new table over both files works. Now documented |
 | An Iceberg export expires snapshots by one clock | Read. That is the clock which stamped them, as in Iceberg's own expiry. The last two snapshots always stay, so a jump loses no current row |
 | `nan_count` is not read | Run with DuckDB 1.5.1, which writes no bounds beside a NaN. A maximum is trusted only from the versions that are known to do so |
@@ -55,14 +59,30 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 | Malformed dates are accepted | Run with ten spellings. The three that were accepted, such as `2026--01-01`, have stray separators and gave the evident date |
 | answer-700 in a final step; answer-701 in compaction | Read. `Aggregation` has one path for both steps, and compaction uses the readers of a scan |
 | SQLAlchemy reflects a rollup as an index | Run. `pg_dump` dumps a rollup only because the catalog lists it so. `docs/clients.md` now has the workaround |
+| 343 of 4,300 queries with SQL functions and grouping sets differed from PostgreSQL 15 | Run again with the same generator against PostgreSQL 18, with its inlining and its cached plans turned off. 5 of 4,966 differ, and all were read. Each has a key that folds to a constant, as `coalesce(1 + 1, a)` does, for which PostgreSQL gives a value instead of NULL in a set that omits it |
+| `{12.000,1.500}` in a file with semicolons loads as 12 and 1.5 | Run. In that notation a comma separates elements, so no region can use it for decimals, and PostgreSQL writes a `numeric(5,3)[]` just so. An array of integers refuses it. `LoadValueRulesTest` has both |
+| `pg_dumpall --roles-only` fails | Run with versions 15 and 18. It reads the password verifiers from `pg_authid`, which Nyala does not expose. With `--no-role-passwords` it writes the roles, memberships and settings. Now documented |
+| A deadlock of buffered upserts around a `SAVEPOINT` | Run six times with two tables in opposite orders. One commit fails with 40P01, and the other applies whole |
+| A commit error at Sync other than a duplicate key | Run with 42710 in psycopg's `executemany`. The error has its SQLSTATE, and the connection stays usable |
+| A full disk or a power loss under an export | A model tester ran 13 exports of 0.5 on a full disk: each failed, and the Iceberg table stayed readable. Power loss was read: data files, manifests and directories are synced before the rename that commits |
 | `RETURNING`, defaults, `\sf`, `pg_cursors`, `COMMENT ON FUNCTION`, the fields of a 23505 error, and the speed of a pgjdbc batch | Features and speed, which are outside this release |
 
 ## Not examined
 
-A deadlock in the flush of buffered upserts at a `SAVEPOINT`; a commit error at Sync other than a duplicate key; files from Hive itself; a full disk or a power loss under an export; clusters of more than 17 workers.
+Files from a running Hive, beyond the tests' fixtures, and clusters of more than 17 workers.
 
 ## The enumerating tests
 
 `StoredDefinitionTest` takes views, materialized views, policies and both forms of function through renames, moves, drops, `UNDROP` and changes of type, and then through a dump and restore, for an owner and a restricted role.
 It lacked primary keys, rollups and prepared statements, which now have cases of their own, and pass.
 `DefinitionEffectTest` shows that no listing, `EXPLAIN`, `PREPARE` or `CREATE` runs a call. It lacked `CREATE FUNCTION`, `LIKE`, `SHOW CREATE TABLE`, `pg_get_expr` and the `EXPLAIN` of `UPDATE` and `MERGE`, which pass.
+
+`RollupEquivalenceTest` takes every storable aggregate through excluded failing rows on native and external tables, and those of `double precision` on an automatic rollup. Its time fields run only on a declared rollup of a native table.
+
+`ForeignValuesTest.edgeValueHasOneOutcomeInEveryPositionAndOnEveryPath` takes 16 values through a column, a field, an element, a map's key and its value, on the four paths. Defaults and partition values have only single cases.
+A wider comparison by script found lake-1464 and lake-1465. It also showed a difference that stays: `COPY` converts a value that fits a narrower type, while an import or an external table, which keep the file, refuse that type with 42804.
+
+## The freight queries that lost a rollup
+
+The 20 templates that are no lookups were planned without a cluster, on the metadata of the configurations `BASELINE` and `FLEET`, by 0.5 and by 0.6, with 8 to 15 sets of literals each.
+The same eight match the same rollups of `benchmark/freight-rollups.sql` in both. One plan differs: in `FLEET`, `affected_customers`, a `count(DISTINCT)` over a join, no longer proposes an automatic rollup.

@@ -15,4 +15,4 @@
 
 **Test.** `RollupEquivalenceTest` runs each registered aggregate on failing values in filtered, joined and hidden rows, over covered, uncovered and empty entries of a native and an external table. It failed before the fix.
 
-**Cost.** A failing query that matches a rollup runs twice, and so does one with an overflow in an excluded row. By their definitions, all six rollups of the freight mix still match: they have keys, and no policy or `DISTINCT`. The benchmark was not run again.
+**Cost.** A failing query that matches a rollup runs twice, and so does one with an overflow in an excluded row. All six rollups of the freight mix [still match](../leads-of-answers-and-files-0.6.md#the-freight-queries-that-lost-a-rollup). The benchmark was not run again.
