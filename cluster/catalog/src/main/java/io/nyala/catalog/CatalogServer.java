@@ -18,6 +18,7 @@ import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.state.RestoredState;
 import io.nyala.metadata.store.StateArchive;
+import io.nyala.rpc.ClusterIdentity;
 import io.nyala.rpc.RpcTransport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,12 +72,12 @@ public final class CatalogServer implements AutoCloseable {
     }
 
     /**
-     * Prepares the directory of a replica of a new cluster, with a superuser and the schema public. It does nothing if
-     * the directory is already in use. Without this call an empty replica waits for the others or for the workers.
+     * Prepares the directory of a replica of a new cluster, with a superuser and the schema public. It does nothing unless
+     * canBootstrap. Without this call an empty replica waits for the others or for the workers.
      */
     public static void bootstrapStorage(Path dataDirectory, String administratorName, String scramVerifier)
             throws IOException {
-        if (!isInUse(dataDirectory)) {
+        if (canBootstrap(dataDirectory)) {
             MetadataEditor editor = new MetadataEditor(MetadataState.INITIAL);
             MetadataState.createBootstrapChanges(administratorName, scramVerifier)
                     .forEach(editor::applyChange);
@@ -184,6 +185,14 @@ public final class CatalogServer implements AutoCloseable {
         firstStartToken.close();
         log.close();
         executor.shutdown();
+    }
+
+    /** Whether dataDirectory is unused, or has only the log of an empty replica that waited and never joined a cluster. */
+    public static boolean canBootstrap(Path dataDirectory) throws IOException {
+        return !isInUse(dataDirectory)
+                || !(FileLookups.exists(dataDirectory.resolve(SEED_FILE_NAME))
+                        || RatisLog.hasCompleteLog(dataDirectory)
+                        || ClusterIdentity.readId(dataDirectory) != ClusterIdentity.UNKNOWN);
     }
 
     public static boolean isInUse(Path dataDirectory) throws IOException {

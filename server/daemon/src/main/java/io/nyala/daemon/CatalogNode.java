@@ -43,7 +43,7 @@ final class CatalogNode implements Node {
                 settings.findValue(DaemonSetting.ADMIN_PASSWORD_FILE).orElse(null),
                 System.getenv("RUNTIME_DIRECTORY"));
         boolean isBootstrap = isBootstrapPermitted(settings) && !bootstrapRecord.isPermitUsed();
-        if (isBootstrap && !CatalogServer.isInUse(catalogDirectory)) {
+        if (isBootstrap && CatalogServer.canBootstrap(catalogDirectory)) {
             String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(
                     catalogDirectory,

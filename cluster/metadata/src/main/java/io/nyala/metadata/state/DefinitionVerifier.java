@@ -93,8 +93,9 @@ final class DefinitionVerifier {
                         .toList()));
             case OWNED_RELATIONS ->
                 Optional.of(hashFields(snapshot.getRelations().stream()
-                        .filter(relation ->
-                                relation.getSchemaId() == objectId && relation.getOwnerId() == key.secondaryId())
+                        .filter(relation -> relation.getSchemaId() == objectId
+                                && (relation.getOwnerId() == key.secondaryId()
+                                        || !snapshot.getGrants(relation.getId()).isEmpty()))
                         .map(Relation::getId)
                         .sorted()
                         .toList()));

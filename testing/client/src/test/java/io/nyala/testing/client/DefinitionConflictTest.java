@@ -41,6 +41,7 @@ class DefinitionConflictTest extends ClientTestBase {
     @CsvSource(delimiter = '|', textBlock = """
             @defaults; @all                        | CREATE TABLE @.late (id int) | true
             @all; @defaults                        | CREATE VIEW @.late AS SELECT 1 | true
+            @defaults; @all                        | CREATE ROLE @_owner; CREATE TABLE @.late (id int); GRANT SELECT ON @.late TO PUBLIC; ALTER TABLE @.late OWNER TO @_owner | true
             @all                                   | CREATE TABLE @.late (id int) | false
             @defaults                              | CREATE TABLE @.late (id int) | false
             SAVEPOINT s; @all; ROLLBACK TO s; @defaults | CREATE TABLE @.late (id int) | false

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,30 @@ class FirstStartTest {
             List.of("catalog-1", "worker-1").forEach(nodes::wipeDisk);
 
             assertCatalogWaitsForSecondWorker(cluster);
+        }
+    }
+
+    @Test
+    void touchOfThePasswordFileCreatesAClusterAfterAStartThatIgnoredBootstrap(@TempDir Path directory)
+            throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(directory, 1, Map.of("bootstrap", "true"))) {
+            LocalCluster nodes = cluster.nodes();
+            waitUntil(
+                    "the catalog records the first start",
+                    () -> nodes.readLog("catalog-1").contains("as recorded in"));
+            nodes.killAllNodes();
+            List.of("catalog-1", "worker-1").forEach(nodes::wipeDisk);
+            nodes.startNodes("catalog-1");
+            waitUntil(
+                    "the catalog waits",
+                    () -> nodes.fetchPage("catalog-1", "/health").contains("setting bootstrap"));
+            nodes.killAllNodes();
+
+            Files.setLastModifiedTime(directory.resolve("admin-password"), FileTime.from(Instant.now()));
+            nodes.startAllNodes();
+
+            cluster.query("CREATE TABLE shipments AS SELECT 1 AS id");
+            assertThat(cluster.query("TABLE shipments")).containsExactly("1");
         }
     }
 
