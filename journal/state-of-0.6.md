@@ -50,7 +50,7 @@ The pages on [access](leads-of-access-0.6.md), [answers and files](leads-of-answ
 
 | Area | Leads |
 |---|---|
-| Commits | A buffered `INSERT` in an open transaction does not renew the write barrier. Balancing and automatic rollups pause while their owner is cut off from the catalog. The [earlier leads](commit-leads-without-a-defect.md) are settled or fixed |
+| Commits | A buffered `INSERT` after an earlier write of its transaction does not renew the write barrier, so by the code it can use a definition that an unconfirmed commit has changed; that was not run. Balancing and automatic rollups pause while their owner is cut off from the catalog. The [earlier leads](commit-leads-without-a-defect.md) are settled or fixed |
 | Memory | The plan of an unexecuted unnamed portal, and `InsertBuffer.uncheckedRows`, are undercharged. Cache hits skip admission. Statements at the limits through `pg_dump`. A refresh of 1,280 large footers takes 333 s |
 | Access | A mixed cluster lost five denials of two removed workers, one of which ran 0.5. A plan may depend on distinct counts of hidden rows. An upsert can fail with 22012 instead of 42501 |
 | Not tried | catalog-39 with three replicas and real partitions; a catalog replica at a new address; power loss during a backup; a certificate that expires while its node runs; containers; dbt; Iceberg REST catalogs |
