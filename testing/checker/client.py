@@ -7,7 +7,7 @@ import re
 import select
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Literal, get_args
 
@@ -22,6 +22,7 @@ PROTOCOLS: tuple[Protocol, ...] = get_args(Protocol)
 DEFAULT_TIMEOUT_SECONDS = 100.0
 CONNECT_TIMEOUT_SECONDS = 3.0
 INT4_OID = 23
+PADDING_SIZES = (9_000, 70_000, 140_000, 1_000_000)
 PARAMETER_PATTERN = re.compile(r"\$<(\d+)>")
 
 
@@ -76,27 +77,31 @@ def wait_for_socket(connection: pq.abc.PGconn, events: int, deadline: float) -> 
 
 
 class Client:
-    def __init__(self, cluster: Cluster, worker_name: str, protocol: Protocol = "simple") -> None:
+    def __init__(
+        self, url: str, worker_name: str, protocol: Protocol = "simple", long_request_probability: float = 0.0
+    ) -> None:
+        """url must have the password as a parameter."""
         self.worker_name = worker_name
         self.protocol = protocol
         self.statement_times: list[tuple[str, float]] = []
         self._deadline = 0.0
         self._error: StatementError | None = None
         self._prepared_names: dict[bytes, bytes] = {}
-        self._connection = open_connection(
-            f"host={cluster.nodes[worker_name].host} port={cluster.sql_port} dbname=nyala user=admin"
-            f" password={cluster.get_admin_password()} sslmode=disable gssencmode=disable"
-        )
+        self._connection = open_connection(f"{url}&gssencmode=disable")
         self._connection.notice_handler = lambda _: None
+        self._connection.nonblocking = 1
+        self._long_request_probability = long_request_probability
         self.is_open = True
 
     def execute_sql(self, sql: str, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> list[Result]:
         """Sends the statements of sql, which "; " separates, as one query message or one pipeline."""
         send_request = self._send_query if self.protocol == "simple" else self._send_pipeline
-        return self._run_request(sql, timeout_seconds, lambda: send_request(sql))
+        return self._run_request(sql, timeout_seconds, lambda: send_request(sql + self._choose_padding()))
 
-    def copy_rows(self, sql: str, text: str, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> list[Result]:
-        return self._run_request(sql, timeout_seconds, lambda: self._send_query(sql, text))
+    def copy_rows(
+        self, sql: str, chunks: Iterable[str], timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> list[Result]:
+        return self._run_request(sql, timeout_seconds, lambda: self._send_query(sql, chunks))
 
     def is_in_transaction(self) -> bool:
         return self.is_open and self._connection.transaction_status != pq.TransactionStatus.IDLE
@@ -112,6 +117,21 @@ class Client:
                     except OSError:
                         pass
             self._connection.finish()
+
+    def _choose_padding(self) -> str:
+        """Returns a comment that makes a request span several reads of the server, or an empty string."""
+        is_long = random.random() < self._long_request_probability
+        return f" /* {'x' * random.choice(PADDING_SIZES)} */" if is_long else ""
+
+    def _flush_output(self) -> None:
+        while self._connection.flush():
+            self._wait_for_events(select.POLLIN | select.POLLOUT)
+
+    def _wait_for_events(self, events: int) -> None:
+        if not wait_for_socket(self._connection, events, self._deadline):
+            self.close_connection()
+            raise StatementError("timeout", "the client closed its connection")
+        self._connection.consume_input()
 
     def _run_request(self, sql: str, timeout_seconds: float, send_request: Callable[[], list[Result]]) -> list[Result]:
         start_time = time.monotonic()
@@ -129,9 +149,9 @@ class Client:
             raise self._error
         return results
 
-    def _send_query(self, sql: str, copy_text: str = "") -> list[Result]:
+    def _send_query(self, sql: str, copy_chunks: Iterable[str] = ()) -> list[Result]:
         self._connection.send_query(PARAMETER_PATTERN.sub(r"\1", sql).encode())
-        return self._receive_results(copy_text)
+        return self._receive_results(copy_chunks)
 
     def _send_pipeline(self, sql: str) -> list[Result]:
         connection = self._connection
@@ -152,7 +172,6 @@ class Client:
             execution_flags.append(True)
         if self.protocol == "flush":
             connection.send_flush_request()
-            connection.flush()
         else:
             connection.pipeline_sync()
         results = [result for is_execution in execution_flags for result in self._receive_results() if is_execution]
@@ -166,11 +185,13 @@ class Client:
             self._prepared_names |= new_names
         return results
 
-    def _receive_results(self, copy_text: str = "") -> list[Result]:
+    def _receive_results(self, copy_chunks: Iterable[str] = ()) -> list[Result]:
         results = []
         while (result := self._receive_result()) is not None:
             if result.status == pq.ExecStatus.COPY_IN:
-                self._connection.put_copy_data(copy_text.encode())
+                for chunk in copy_chunks:
+                    self._connection.put_copy_data(chunk.encode())
+                    self._flush_output()
                 self._connection.put_copy_end()
             else:
                 values = [
@@ -183,13 +204,16 @@ class Client:
     def _receive_result(self) -> pq.abc.PGresult | None:
         """Stores the first error of the request in _error."""
         connection = self._connection
+        self._flush_output()
         while connection.is_busy():
-            if not wait_for_socket(connection, select.POLLIN, self._deadline):
-                self.close_connection()
-                raise StatementError("timeout", "the client closed its connection")
-            connection.consume_input()
+            self._wait_for_events(select.POLLIN)
         result = connection.get_result()
         if result is not None and result.status == pq.ExecStatus.FATAL_ERROR and not self._error:
             sql_state = result.error_field(pq.DiagnosticField.SQLSTATE)
             self._error = StatementError(sql_state.decode() if sql_state else None, result.error_message.decode()[:400])
         return result
+
+
+def open_client(cluster: Cluster, worker_name: str, protocol: Protocol = "simple", user: str = "admin") -> Client:
+    url = f"{cluster.get_url(worker_name, user)}&password={cluster.get_admin_password()}"
+    return Client(url, worker_name, protocol, cluster.long_request_probability)

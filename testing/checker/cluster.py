@@ -11,6 +11,7 @@ import os
 import secrets
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -32,6 +33,8 @@ COMMAND_TIMEOUT_SECONDS = 180
 START_TIMEOUT_SECONDS = 60
 NAMESPACE_LIFETIME_SECONDS = 3600
 SUBNET_PREFIX = "10.77.0"
+FIRST_HOST_NUMBER = 10
+MAX_NODE_COUNT = 60
 NAMESPACE_VARIABLE = "HISTORY_CHECKER_PARENT_NAMESPACE"
 DROP = "drop"
 RESET = "meta l4proto tcp reject with tcp reset"
@@ -64,11 +67,15 @@ def get_namespace_id(pid: int | str = "self") -> str:
     return os.readlink(f"/proc/{pid}/ns/net")
 
 
-def enter_private_network() -> None:
-    """Executes this program again in new network and mount namespaces, and creates the bridge there."""
+def enter_private_network(has_private_mounts: bool) -> None:
+    """Executes this program again in a new network namespace, and creates the bridge there.
+
+    has_private_mounts adds a mount namespace, which keeps every existing mount of the machine in use until the program exits.
+    """
     if os.environ.get(NAMESPACE_VARIABLE, get_namespace_id()) == get_namespace_id():
         os.environ[NAMESPACE_VARIABLE] = get_namespace_id()
-        os.execvp("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.orig_argv[1:]])
+        options = ["--net", "--mount"] if has_private_mounts else ["--net"]
+        os.execvp("unshare", ["unshare", *options, sys.executable, *sys.orig_argv[1:]])
     commands = f"link set lo up\nlink add hub type bridge\naddr add {SUBNET_PREFIX}.1/24 dev hub\nlink set hub up\n"
     subprocess.run(["ip", "-batch", "-"], input=commands, text=True, check=True)
 
@@ -88,6 +95,11 @@ class Cluster:
         self.command = command
         self.earlier_commands: dict[str, Path] = {}
         """The nodes that start with another release than that of command."""
+        self.has_tls = False
+        """Must be set before start_cluster."""
+        self.long_request_probability = 0.0
+        """The fraction of the clients' requests that are padded with a comment."""
+        self.workload_names: list[str] = []
         self.admits_clients = True
         """False while the nodes serve a history that will be discarded."""
         self.directory = directory.resolve()
@@ -114,7 +126,8 @@ class Cluster:
     def run_command(self, name: str, *arguments: object) -> str:
         """Runs the nyala command on the machine of the node name."""
         prefix = ["nsenter", "--target", self.nodes[name].namespace_pid, "--net"]
-        command_line = [str(argument) for argument in (*prefix, self.command, *arguments)]
+        command = self.earlier_commands.get(name, self.command)
+        command_line = [str(argument) for argument in (*prefix, command, *arguments)]
         environment = os.environ | {"PGPASSWORD": self.get_admin_password()}
         result = subprocess.run(
             command_line, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS, env=environment, check=False
@@ -137,6 +150,10 @@ class Cluster:
             for name in ("secret", "admin-password"):
                 (self.directory / name).touch(0o600)
                 (self.directory / name).write_text(secrets.token_hex(16))
+            if self.has_tls:
+                hosts = [f"{SUBNET_PREFIX}.{FIRST_HOST_NUMBER + index}" for index in range(MAX_NODE_COUNT)]
+                arguments = ["certificate", "create", "--dir", str(self.directory / "tls"), "--name", "node", *hosts]
+                subprocess.run([self.command, *arguments], check=True, capture_output=True)
             self._add_node("health", "health")
             for index in range(catalog_count):
                 self._add_node(f"catalog-{index + 1}", "catalog")
@@ -153,7 +170,7 @@ class Cluster:
         self._namespace_holders.append(holder)
         if not wait_until(lambda: get_namespace_id(holder.pid) != get_namespace_id(), 10, 0.01):
             raise TimeoutError(f"unshare created no network namespace for {name} within 10 s")
-        host = f"{SUBNET_PREFIX}.{10 + len(self.nodes)}"
+        host = f"{SUBNET_PREFIX}.{FIRST_HOST_NUMBER + len(self.nodes)}"
         self.nodes[name] = Node(name, role, host, holder.pid, self.directory / "data" / name / "node")
         if self.has_loop_disks and role != "health":
             self._disks[name] = LoopDisk(self.directory / "data" / f"{name}.img", self.directory / "data" / name)
@@ -182,6 +199,13 @@ class Cluster:
             "parent-pid": os.getpid(),
             **self.settings,
         }
+        if self.has_tls:
+            settings |= {
+                "tls": "on",
+                "tls-certificate-file": self.directory / "tls" / "node.pem",
+                "tls-key-file": self.directory / "tls" / "node.key",
+                "tls-authority-file": self.get_authority_path(),
+            }
         if node.role == "catalog" and name not in self._processes:
             settings |= {"bootstrap": "true", "admin-password-file": self.directory / "admin-password"}
         config_path = self.directory / "run" / f"{name}.conf"
@@ -293,10 +317,17 @@ class Cluster:
         shutil.rmtree(self.nodes[name].data_directory, ignore_errors=True)
 
     def remove_worker(self, name: str, coordinator_name: str) -> str:
-        url = f"postgresql://admin@{self.nodes[coordinator_name].host}:{self.sql_port}/nyala?sslmode=disable"
-        output = self.run_command(coordinator_name, "node", "remove", "--url", url, name)
+        output = self.run_command(coordinator_name, "node", "remove", "--url", self.get_url(coordinator_name), name)
         self.removed_names.add(name)
+        self.earlier_commands.pop(name, None)
         return output
+
+    def get_authority_path(self) -> Path:
+        return self.directory / "tls" / "authority.pem"
+
+    def get_url(self, worker_name: str, user: str = "admin") -> str:
+        options = f"sslmode=verify-ca&sslrootcert={self.get_authority_path()}" if self.has_tls else "sslmode=disable"
+        return f"postgresql://{user}@{self.nodes[worker_name].host}:{self.sql_port}/nyala?{options}"
 
     def get_replica_directory(self, name: str) -> Path:
         return self.nodes[name].data_directory / "files" / "files"
@@ -307,12 +338,8 @@ class Cluster:
     def open_connection(self, name: str, user: str = "admin") -> Connection:
         """Every user has the password of admin."""
         return psycopg.connect(
-            host=self.nodes[name].host,
-            port=self.sql_port,
-            dbname="nyala",
-            user=user,
+            self.get_url(name, user),
             password=self.get_admin_password(),
-            sslmode="disable",
             connect_timeout=3,
             autocommit=True,
             prepare_threshold=None,
@@ -320,9 +347,15 @@ class Cluster:
 
     def _fetch_page(self, name: str, path: str) -> str:
         """Returns an empty string if the node does not answer within 2 s."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        if self.has_tls:
+            context.load_verify_locations(self.get_authority_path())
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
+        url = f"{'https' if self.has_tls else 'http'}://{self.nodes[name].host}:{self.http_port}{path}"
         try:
-            with opener.open(f"http://{self.nodes[name].host}:{self.http_port}{path}", timeout=2) as response:
+            with opener.open(url, timeout=2) as response:
                 return str(response.read(), "utf-8")
         except urllib.error.HTTPError as error:
             return error.read().decode()

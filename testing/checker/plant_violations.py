@@ -1,4 +1,4 @@
-"""Plants one violation at a time in a passing record, and expects its rule to report it. Usage: python plant_violations.py HISTORY"""
+"""Plants one violation at a time in a passing record, and expects its rule to report it. Usage: python plant_violations.py HISTORY [WORKLOADS]"""
 
 from __future__ import annotations
 
@@ -7,11 +7,13 @@ import random
 import sys
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
-from history import Fault, History, Operation, load_history
+from history import Fault, History, Operation, Outcome, load_history
 from rules import collect_writes, find_violations, list_reads
-from workload import DISCARDED_ELEMENT
+from schema import DISCARDED_ELEMENT
+from session import Fields
 
 generator = random.Random(1)
 
@@ -105,9 +107,29 @@ def change_temporary_sum(history: History) -> None:
     ] -= 1
 
 
-def extend_statement(history: History) -> None:
-    choose_read(history, "registers")[0].statement_times.append(("SELECT", 60.0))
-    history.faults.clear()
+def add_slow_statement(history: History, kind: str, request: Fields, faulty_names: list[str]) -> None:
+    """Adds a failed statement of 15.5 s on worker-1, without a concurrent operation, during a kill of faulty_names."""
+    operation = Operation(kind, 0, "worker-1", "simple", 1e6, request, 1e6 + 15.5, "failed", "57P03")
+    operation.statement_times.append(("planted", 15.5))
+    history.operations.append(operation)
+    history.faults.append(Fault("mixed_kill", faulty_names, 1e6, 1e6 + 1))
+
+
+def add_deadlock_victim(history: History, other_tables: list[str], other_end_time: float) -> None:
+    """Adds a transaction that holds lock_a and fails with 40P01 on lock_b at 1e6 + 5 s, and one that locks other_tables."""
+    victim = Operation(
+        "lock", 0, "worker-1", "simple", 1e6, {"tables": ["lock_a", "lock_b"]}, 1e6 + 5, "failed", "40P01"
+    )
+    victim.statement_times = [("BEGIN", 0.1), ("UPDATE", 4.8)]
+    other = replace(victim, request={"tables": other_tables}, end_time=other_end_time, outcome="ok", sql_state=None)
+    history.operations += [victim, other]
+
+
+def change_error_to_deadlock(history: History) -> None:
+    """An insert into claims makes one lock request, so it is in no cycle."""
+    generator.choice(
+        [o for o in history.operations if o.kind == "append" and o.sql_state == "23505"]
+    ).sql_state = "40P01"
 
 
 def plant_late_commit(history: History) -> None:
@@ -162,7 +184,38 @@ def fail_read(history: History, sql_state: str, faulty_names: list[str]) -> None
         history.faults.append(Fault("planted", faulty_names, 1e6, 1e6 + 1))
 
 
-PLANTS: list[tuple[str, Callable[[History], None]]] = [
+def choose_operation(history: History, condition: Callable[[Operation], object]) -> Operation:
+    return generator.choice([o for o in history.operations if o.outcome == "ok" and condition(o)])
+
+
+def change_fingerprint(history: History, source: str | None) -> None:
+    read = choose_operation(history, lambda o: o.reply.get("fingerprints") and o.request.get("source") == source)
+    generator.choice(list(read.reply["fingerprints"].values()))[0] -= 1
+
+
+def change_bulk_row_count(history: History) -> None:
+    choose_operation(history, lambda o: o.kind == "assign" and "shape" in o.request).reply["row_count"] -= 1
+
+
+def misorder_change(history: History, outcome: Outcome, sql_state: str | None) -> None:
+    observation = choose_operation(history, lambda o: o.kind == "order_read" and not o.reply["is_misordered"])
+    observation.reply["is_misordered"] = True
+    for change in history.operations:
+        if change.kind == "ordered_change" and change.request["schema"] == observation.request["schema"]:
+            change.outcome, change.sql_state, change.request["conflicts_with_append"] = outcome, sql_state, True
+
+
+def clear_copied_collections(history: History, source: str) -> None:
+    """Empties the last read of source that has elements, as if the backup or export had omitted files."""
+    reads = [
+        r for r in list_reads(history) if r.request.get("source") == source and any(r.reply["collections"].values())
+    ]
+    for elements in reads[-1].reply["collections"].values():
+        elements.clear()
+
+
+Plant = tuple[str, Callable[[History], None]]
+MAIN_PLANTS: list[Plant] = [
     ("P2.missing_write", lambda history: remove_acknowledged_element(history, "stream")),
     ("P2.missing_write", lambda history: remove_acknowledged_element(history, "lists")),
     ("G10.duplicate", repeat_element),
@@ -190,24 +243,50 @@ PLANTS: list[tuple[str, Callable[[History], None]]] = [
     ("P1.unknown_value", raise_register),
     ("P1.row_count", add_register_row),
     ("T11.row_count", change_row_count),
-    ("G11.duration", extend_statement),
+    ("G11.duration", lambda history: add_slow_statement(history, "read", {}, ["catalog-1"])),
+    ("G11.duration", lambda history: add_slow_statement(history, "lock", {"tables": ["lock_a"]}, ["catalog-1"])),
+    ("P4.duration", lambda history: add_slow_statement(history, "read", {}, ["worker-2"])),
+    ("P4.duration", lambda history: add_slow_statement(history, "read", {}, ["worker-1"])),
+    ("T12.false_deadlock", change_error_to_deadlock),
+    ("T12.false_deadlock", lambda history: add_deadlock_victim(history, ["lock_a", "lock_b"], 1e6 + 6)),
+    ("T12.false_deadlock", lambda history: add_deadlock_victim(history, ["lock_b", "lock_c"], 1e6 + 6)),
+    ("T12.false_deadlock", lambda history: add_deadlock_victim(history, ["lock_b", "lock_a"], 1e6 + 3)),
 ]
+PLANTS_BY_WORKLOAD: dict[str, list[Plant]] = {
+    "main": MAIN_PLANTS,
+    "bulk": [
+        ("P1.bulk_content", lambda history: change_fingerprint(history, None)),
+        ("P2.missing_write", lambda history: remove_acknowledged_element(history, "batches")),
+        ("P2.stale_register", lambda history: lower_register(history, "bulk_registers")),
+        ("T11.row_count", change_bulk_row_count),
+    ],
+    "ordering": [
+        ("P2.change_missed", lambda history: misorder_change(history, "ok", None)),
+        ("G10.failed_write_visible", lambda history: misorder_change(history, "failed", "40001")),
+        ("G10.change_missed", lambda history: misorder_change(history, "unknown", "40003")),
+        ("P2.abandoned_change", lambda history: misorder_change(history, "unknown", "timeout")),
+    ],
+    "locking": [],
+    "backup": [("P2.missing_write", lambda history: clear_copied_collections(history, "backup"))],
+    "export": [("P2.missing_write", lambda history: clear_copied_collections(history, "export"))],
+}
 
 
-def check_plants(history_path: Path) -> int:
+def check_plants(history_path: Path, workload_names: list[str]) -> int:
+    plants = [plant for name in workload_names for plant in PLANTS_BY_WORKLOAD[name]]
     encoded_history = pickle.dumps(load_history(history_path))
     base_counts = Counter(rule for rule, _ in find_violations(pickle.loads(encoded_history)))
     detected_count = 0
-    for rule, plant_violation in PLANTS * 2:
+    for rule, plant_violation in plants * 2:
         changed_history = pickle.loads(encoded_history)
         plant_violation(changed_history)
         is_detected = Counter(rule for rule, _ in find_violations(changed_history))[rule] > base_counts[rule]
         detected_count += is_detected
         if not is_detected:
             print(f"not detected: {rule}")
-    print(f"{detected_count} of {2 * len(PLANTS)} planted violations were detected")
-    return int(detected_count < 2 * len(PLANTS))
+    print(f"{detected_count} of {2 * len(plants)} planted violations were detected")
+    return int(detected_count < 2 * len(plants))
 
 
 if __name__ == "__main__":
-    sys.exit(check_plants(Path(sys.argv[1])))
+    sys.exit(check_plants(Path(sys.argv[1]), (sys.argv[2:] or ["main"])[0].split(",")))

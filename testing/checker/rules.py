@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import bisect
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -11,14 +12,21 @@ from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
 
+from bulk_workload import EXPECTED_FINGERPRINT
 from history import History, Operation, load_history
-from workload import DEFINITION_REGISTERS, KEYS_PER_WINDOW, LIST_ROW_COUNT, UPSERT_WRITER_COUNT
+from locks import has_concurrent_writer, has_wait_cycle
+from reads import UNKNOWN_VERSION
+from schema import DEFINITION_REGISTERS, KEYS_PER_WINDOW, LIST_ROW_COUNT, UPSERT_WRITER_COUNT
 
 Violation = tuple[str, str]
 GRACE_PERIOD_SECONDS = 2 * 3600
 FAULT_MARGIN_SECONDS = 8
 MAX_STATEMENT_SECONDS = 15
+BULK_EXECUTION_SECONDS = 30
+READ_KINDS = ("read", "temporary_read", "order_read")
 OUTAGE_STATES = {None, "57P03", "40003", "08006", "57P01"}
+FREEZING_FAULT_PATTERN = re.compile("pause|power_loss|witnesses|fork|client_cut|save_disks")
+"""Matches the kinds of fault in which a worker stops answering its own clients without closing their connections."""
 
 
 @dataclass
@@ -66,7 +74,8 @@ def check_collections(history: History) -> Iterator[Violation]:
     for read in list_reads(history):
         collections = {name: set(elements) for name, elements in read.reply["collections"].items()}
         for name, elements in read.reply["collections"].items():
-            observations[name].append((read.reply["version"], read.start_time, elements, read))
+            if read.reply["version"] != UNKNOWN_VERSION:
+                observations[name].append((read.reply["version"], read.start_time, elements, read))
             if len(elements) != len(collections[name]):
                 yield (
                     "G10.duplicate",
@@ -149,7 +158,8 @@ def check_registers(history: History) -> Iterator[Violation]:
     for read in list_reads(history):
         registers = read.reply["registers"]
         for name, value in registers.items():
-            observations[name].append((read.reply["version"], read.start_time, value, read))
+            if read.reply["version"] != UNKNOWN_VERSION:
+                observations[name].append((read.reply["version"], read.start_time, value, read))
             write = assignments[name].get(value)
             if value and (write is None or write.start_time > read.end_time):
                 yield "P1.unknown_value", f"{name} = {value}: {describe_operation(read)}"
@@ -245,20 +255,51 @@ def check_sessions(history: History) -> Iterator[Violation]:
             yield "T20.expired_early", f"{operation.error_message}: {describe_operation(operation)}"
 
 
+def check_fingerprints(history: History) -> Iterator[Violation]:
+    for read in list_reads(history):
+        for name, fingerprint in read.reply.get("fingerprints", {}).items():
+            if fingerprint != EXPECTED_FINGERPRINT:
+                yield "P1.bulk_content", f"{name} has {fingerprint}, expected {EXPECTED_FINGERPRINT}: {describe_operation(read)}"
+    for operation in (operation for operation in history.operations if operation.kind == "assign"):
+        if operation.reply.get("row_count") != operation.reply.get("expected_row_count"):
+            yield "T11.row_count", f"{operation.reply}: {describe_operation(operation)}"
+
+
+def check_write_order(history: History) -> Iterator[Violation]:
+    """A change must not take effect after an acknowledged write that began after the change had returned."""
+    changes = {o.request["schema"]: o for o in history.operations if o.kind == "ordered_change"}
+    writes = {o.request["schema"]: o for o in history.operations if o.kind == "ordered_write" and o.outcome == "ok"}
+    for observation in (o for o in history.operations if o.kind == "order_read" and o.reply.get("is_misordered")):
+        change, write = changes[observation.request["schema"]], writes[observation.request["schema"]]
+        context = f"{describe_operation(change)} follows {describe_operation(write)}"
+        if change.outcome == "ok":
+            yield "P2.change_missed", context
+        elif change.outcome == "failed":
+            yield "G10.failed_write_visible", context
+        elif change.sql_state == "40003":
+            yield "G10.change_missed", context
+        elif change.request["conflicts_with_append"]:
+            yield "P2.abandoned_change", context
+
+
 def is_expected_conflict(operation: Operation) -> bool:
     """Whether the workload itself explains the error of operation."""
     collection_name: str = operation.request.get("collections", [""])[0]
+    if operation.sql_state in operation.request.get("expected_states", []):
+        return True
     match operation.sql_state:
         case "timeout":
-            return operation.kind in ("append", "assign")
+            return operation.kind in ("append", "assign", "ordered_change")
         case "23505":
             return collection_name.startswith("claim/")
         case "57014":
             return operation.request.get("mode") == "cancel"
         case "42P01":
             return collection_name.startswith("loads/")
-        case "40001" | "40P01":
-            return operation.kind not in ("read", "temporary_read")
+        case "40P01":
+            return True  # check_deadlocks verifies it.
+        case "40001":
+            return operation.kind not in READ_KINDS
         case "72000":
             return "as_of" in operation.request
     return False
@@ -273,7 +314,7 @@ def check_availability(history: History) -> Iterator[Violation]:
         ]
         faulty_workers = {name for fault in faults for name in fault.node_names if name.startswith("worker")}
         context = f"{describe_operation(operation)} {operation.error_message} during {[(f.kind, f.node_names) for f in faults]}"
-        is_read = operation.kind in ("read", "temporary_read")
+        is_read = operation.kind in READ_KINDS
         if operation.outcome != "ok" and not is_expected_conflict(operation):
             if operation.sql_state not in OUTAGE_STATES:
                 yield f"P6.error_{operation.sql_state}", context
@@ -284,14 +325,39 @@ def check_availability(history: History) -> Iterator[Violation]:
             elif is_read and len(faulty_workers) == 1 and operation.worker_name not in faulty_workers:
                 yield "P6.read_failed", context
         seconds = max((seconds for _, seconds in operation.statement_times), default=0)
-        takes_locks = not is_read and "stream" not in str(operation.request)
-        allowed_seconds = MAX_STATEMENT_SECONDS * (1 + bool(faulty_workers) + takes_locks)
-        if seconds > allowed_seconds and operation.worker_name not in faulty_workers:
-            yield "G11.duration", f"{seconds} s: {context}"
+        is_coordinator_frozen = any(
+            operation.worker_name in fault.node_names and FREEZING_FAULT_PATTERN.search(fault.kind) for fault in faults
+        )
+        if not is_coordinator_frozen and exceeds_statement_limit(history, operation, seconds):
+            yield "P4.duration" if faulty_workers else "G11.duration", f"{seconds} s: {context}"
+
+
+def exceeds_statement_limit(history: History, operation: Operation, seconds: float) -> bool:
+    """No fault extends the limit. It begins anew once if another transaction can have caused a lock wait or a restart."""
+    excess_seconds = seconds - MAX_STATEMENT_SECONDS - BULK_EXECUTION_SECONDS * ("shape" in operation.request)
+    return excess_seconds > MAX_STATEMENT_SECONDS or (
+        excess_seconds > 0 and not has_concurrent_writer(history, operation)
+    )
+
+
+def check_deadlocks(history: History) -> Iterator[Violation]:
+    for operation in history.operations:
+        if operation.sql_state == "40P01" and not has_wait_cycle(history, operation):
+            yield "T12.false_deadlock", describe_operation(operation)
 
 
 def find_violations(history: History) -> list[Violation]:
-    checks = (check_collections, check_late_commits, check_registers, check_totals, check_sessions, check_availability)
+    checks = (
+        check_collections,
+        check_late_commits,
+        check_registers,
+        check_totals,
+        check_sessions,
+        check_fingerprints,
+        check_write_order,
+        check_availability,
+        check_deadlocks,
+    )
     return [violation for check in checks for violation in check(history)] + [
         (a.rule, f"{a.time:.1f} s: {a.description}") for a in history.anomalies
     ]
@@ -306,7 +372,10 @@ def report_history(path: Path) -> int:
         for description in [description for other, description in violations if other == rule][:4]:
             print("  ", description[:900])
     reads = len(list_reads(history))
-    acknowledged = sum(o.kind in ("append", "assign") and o.outcome == "ok" for o in history.operations)
+    acknowledged = sum(
+        o.kind in ("append", "assign", "ordered_change", "ordered_write") and o.outcome == "ok"
+        for o in history.operations
+    )
     print(
         f"{'FAIL' if violations else 'PASS'}: {len(history.faults)} faults, {reads} reads,"
         f" {acknowledged} acknowledged writes, {len(violations)} violations"

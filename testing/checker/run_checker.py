@@ -9,12 +9,29 @@ import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
+from backup_workload import BackupWorkload, DamagedBackupWorkload
+from bulk_workload import BulkWorkload
+from client import open_client
 from cluster import Cluster, enter_private_network, wait_until
+from export_workload import ExportWorkload
 from faults import FaultInjector
 from history import Recorder
+from locking_workload import LockingWorkload
+from ordering_workload import OrderingWorkload
 from rules import report_history
+from session import ClientPool
 from storage_audit import find_replica_defects
-from workload import Workload, create_schema
+from workload import Workload
+
+POOL_TYPES: dict[str, type[ClientPool]] = {
+    "main": Workload,
+    "bulk": BulkWorkload,
+    "ordering": OrderingWorkload,
+    "locking": LockingWorkload,
+    "backup": BackupWorkload,
+    "damaged_backup": DamagedBackupWorkload,
+    "export": ExportWorkload,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -31,21 +48,41 @@ def parse_arguments() -> argparse.Namespace:
         "--faults", type=lambda text: text.split(","), help="fault kinds from faults.py, which may repeat"
     )
     parser.add_argument("--loop-disks", action="store_true", help="makes power losses discard unsynced writes")
+    parser.add_argument("--tls", action="store_true", help="uses TLS on all ports")
+    parser.add_argument(
+        "--workloads", type=lambda text: text.split(","), default=["main"], help=f"any of {', '.join(POOL_TYPES)}"
+    )
+    parser.add_argument(
+        "--long-requests", type=float, default=0.0, help="the fraction of requests with up to 1 MB of padding"
+    )
     parser.add_argument("--pause-factor", type=float, default=1.0, help="multiplies the pauses of the clients")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of all nodes")
     return parser.parse_args()
 
 
 def record_history(cluster: Cluster, arguments: argparse.Namespace, history_path: Path) -> None:
+    pool_types = [POOL_TYPES[name] for name in arguments.workloads]
+    cluster.workload_names = arguments.workloads
+    client = open_client(cluster, "worker-1")
+    for statement in (statement for pool_type in pool_types for statement in pool_type.list_setup_statements(cluster)):
+        client.execute_sql(statement)
+    client.close_connection()
+    cluster.long_request_probability = arguments.long_requests
     recorder = Recorder(history_path)
     print(f"time 0 is {datetime.fromtimestamp(recorder.start_unix_time, UTC).isoformat()}", flush=True)
     try:
-        workload = Workload(cluster, recorder, arguments.seed, arguments.pause_factor)
-        workload.start_clients()
+        pools = [pool_type(cluster, recorder, arguments.seed, arguments.pause_factor) for pool_type in pool_types]
+        for pool in pools:
+            pool.start_clients()
         injector = FaultInjector(cluster, recorder, arguments.seed)
+        signal.signal(signal.SIGUSR1, lambda *_: injector.request_stop())
         injector.run_schedule(arguments.duration, arguments.faults or injector.list_kinds())
-        workload.stop_clients()
-        workload.run_final_reads()
+        for pool in pools:
+            pool.request_stop()
+        for pool in pools:
+            pool.join_clients()
+        for pool in pools:
+            pool.run_final_reads()
         if not wait_until(lambda: not find_replica_defects(cluster), 60, 1):
             recorder.record_anomaly("P6.replicas", str(find_replica_defects(cluster)[:3]))
     finally:
@@ -54,7 +91,7 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace, history_path
 
 def run_checker() -> int:
     arguments = parse_arguments()
-    enter_private_network()
+    enter_private_network(arguments.loop_disks)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("FAIL: terminated"))
     arguments.output_directory.mkdir(parents=True)
     history_path = arguments.output_directory / "history.jsonl.gz"
@@ -62,6 +99,7 @@ def run_checker() -> int:
     cluster = Cluster(
         arguments.nyala, arguments.output_directory / "cluster", arguments.base_port, settings, arguments.loop_disks
     )
+    cluster.has_tls = arguments.tls
     if arguments.upgrade_from:
         names = ["health", *(f"catalog-{index + 1}" for index in range(arguments.catalog_replicas))]
         names += [f"worker-{index + 1}" for index in range(arguments.workers)]
@@ -69,10 +107,9 @@ def run_checker() -> int:
     try:
         with cluster:
             cluster.start_cluster(arguments.workers, arguments.catalog_replicas)
-            create_schema(cluster)
             record_history(cluster, arguments, history_path)
     finally:
-        for name in ("data", "saved"):
+        for name in ("data", "saved", "backup", "restored", "export"):
             shutil.rmtree(cluster.directory / name, ignore_errors=True)
     return report_history(history_path)
 
