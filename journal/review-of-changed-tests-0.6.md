@@ -70,3 +70,49 @@ A second model reviewer, which wrote none of them, read these changes between 73
 | runtime-703 | `PermitSimulationTest.furtherRoleGetsItsPermitWithin10SecondsBesideLongQueries` has the original 13 roles and 10 s in virtual time, with the real permit client and server. `OverloadTest` still shows on real workers that the wait ends |
 
 Their author wrote this section; no other model has checked them.
+
+## The restored tests, and the changes from 03e53691 to 97b39722
+
+A model reviewer that wrote none of them read every change to an existing test or its support code in that range. It compared each weak test of 0.5 with the commit that had weakened it.
+It ran one test, the case of `OverloadTest`, against broken code. The other verdicts are from reading, and it did not repeat the [author's reverts](restored-tests.md#fixes-that-had-no-test).
+
+### Still weaker
+
+| Test | What is lost | What covers it |
+|---|---|---|
+| `OverloadTest`, the case of runtime-703 | Real workers still have 60 s instead of 10 | A new case of `PermitSimulationTest` has the 10 s, in simulated time and with a measured memory of 0. The real case failed after 60 s when `MEASURED_AGE_NANOS` was raised to 5,000 s, so it does need the fix |
+| The check of commit-710 in `testing/checker` | The wait for a recovery still waits up to 90 s for repair. `G24.replica_count` follows it, so 30 s of writes with two replicas can end unreported. It has no planted violation | `FileReplicatorTest`, without a cluster |
+| The checker's fault `worker_file_damage` | After it had caused four reports, it puts unread replicas back after 20 s | The reports were wrong, since the first scrub starts after 10 minutes. The checker no longer requires any damaged replica to be repaired |
+| The checker's 40P01 | It now needs a possible cycle, but between tables, since a client sees no file locks | The workload `locking` has one row per table; see the [promise check](promise-check-0.6.md#stricter-rules) |
+| The fix of runtime-560 | The longer wait of a stopping worker has no test | The other three parts have one |
+| Tests with a prerequisite | `SocketDiagnosticsTest` without `sock_diag`, and `InteroperabilityTest` without the public files, are still skipped in CI | `PowerLossTest`, and the tests of S3, upgrades, the launcher and web pages, fail there |
+
+### The same assertions on a narrower set-up
+
+| Test | Verdict |
+|---|---|
+| `RelayedExchangeTest` | Hedging is on again, and the rows are still exact. It runs without the health service, which the original had |
+| `S3Test` | Stricter: one attempt must pass. It too runs without the health service |
+| `SessionHeapTest` and `LongValueTest`, runtime-33 | Restored: the original 48 exports, heaps and threads, with two more cases and checks of the row counts and logs. The wait has a second case. No test now checks that the quotas are free after such exports, as the class of the 16 exports did |
+| `LongValueSpoolTest` and a case of `PermitSimulationTest`, both deleted | They were expected failures, and their assertions would still fail: a spool does not charge its unwritten copy, and a worker grants every request that is not restartable. `LongValueTest` and `SessionHeapTest` check the outcome instead. A coordinator of 0.5 still sends such requests |
+| `ViewSecurityTest` | It revokes a view before one assertion, since a view of the partition key now permits pruning, as `docs/security.md` says. It and `SecurityBarrierTest` are stricter than before c4594b84 |
+
+### As strict, or stricter
+
+| Test | Reason |
+|---|---|
+| `StorageDirectoriesTest`, `ForeignDiskTest` | A copy without an owner must now be refused, and the remedy must work. The accepted upgrade is only that of a directory without `cluster-id`. Each archive of a release has as many `files/owner` as its workers have `cluster-id` |
+| `LocalCluster`, `KnownBugExtension`, `DividedFileFaultTest` | The shipped defaults; only the named assertion is a skip; 2 to 8 parts with all optimizer rules |
+| `ConcurrentModificationTest` | With the default setting, a later request must be refused, and the order of two waiters is asserted once. Only the set-up repeats |
+| `ImportMembershipTest`, `DerivedDataDifferentialTest` | The original 15 s; the original 112 uses of the original three rollups |
+| `ExternalCacheTest` | It never repeated. Its bound is 0 bytes instead of 300,000 |
+| `LongScanOracleTest`, `AggregationTest`, `PrimaryKeyTest`, `DecimalArithmeticTest` | The removed query, case and race are back. The race expects 23505, since buffered rows are checked at the commit. The reference has the original operands, and shares no code with the product |
+| `TransactionPairTest` | No pair is left out. `CREATE_ROLE` is exempt only for its own error text |
+| catalog-22, catalog-123, operations-38, the fsync of a snapshot | Each has a test that the author saw fail |
+| `SubqueryGuardTest`, deleted | `guards.slt` has both guards, with exact rows instead of the absence of an error |
+| `ViewRowFieldTest` | The former input of load-43 must restore now. The expected failure has an input that still fails |
+| `SourceLayoutTest` | It inspects all compiled switches on statements and changes, which include those of the six files that it read |
+| `SilentWorkersTest`, `AttemptScheduleTest` | The same deadlines, without `@KnownBug` |
+| `UnknownOutcomeTest`, `ReplicaLifecycleTest`, `FirstStartTest`, `MetadataDiskTest`, `BackupDirectoryTest`, `IcebergEntriesTest`, `LabelEffectTest` | The earlier assertions remain, with further steps or inputs |
+
+The other changes add cases, follow new signatures, or change the order of closing after the last assertion.

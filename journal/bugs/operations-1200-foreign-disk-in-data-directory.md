@@ -8,7 +8,7 @@
 
 **Fix.** It has one now. Replicas without an owner are refused if that identity has changed, unless the whole data directory is a copy.
 
-**Test.** `StorageDirectoriesTest.replicasWithoutAnOwnerInTheDataDirectoryAreUsedUnlessOnlyTheyWereReplaced`, which was written with the fix. The tester's script showed the bug.
+**Test.** A case of `StorageDirectoriesTest`, which was written with the fix. The tester's script showed the bug.
 
 **What that left.** At the first start of 0.6, and the first after a move or copy of the data directory, there was no identity to compare, and the disk was adopted.
 
