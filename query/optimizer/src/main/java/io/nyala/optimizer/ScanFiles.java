@@ -32,6 +32,9 @@ public record ScanFiles(
     /** A file's entry in a plan, in a schedule, in a start message, and among the splits of the worker that scans it. */
     private static final long BYTES_PER_FILE = 320;
 
+    /** The variable fields are in a start message's builder, in its bytes, in a frame, and in a worker's splits. */
+    private static final long VARIABLE_COPY_COUNT = 4;
+
     /**
      * Below a security barrier the selected files can reveal hidden rows, so the outcome of a statement may depend only on this.
      *
@@ -48,9 +51,20 @@ public record ScanFiles(
         this(table, files, null, WHOLE_FILES, true);
     }
 
-    /** Precedes the listing of fileCount files for a scan. It may wait for the memory. */
-    public static void reserveMemory(PlanningContext context, long fileCount) {
-        context.evaluationContext().monitor().reservePlanBytes(BYTES_PER_FILE * fileCount);
+    /**
+     * Precedes the listing of fileCount files for a scan. It may wait for the memory.
+     *
+     * @param variableBytes the sum of ScanFile.countVariableBytes over those files
+     */
+    public static void reserveMemory(PlanningContext context, long fileCount, long variableBytes) {
+        context.evaluationContext()
+                .monitor()
+                .reservePlanBytes(BYTES_PER_FILE * fileCount + VARIABLE_COPY_COUNT * variableBytes);
+    }
+
+    /** Returns the sum of ScanFile.countVariableBytes over files. */
+    public long countVariableBytes() {
+        return files.stream().mapToLong(ScanFile::countVariableBytes).sum();
     }
 
     public ScanFiles withWholeFiles() {

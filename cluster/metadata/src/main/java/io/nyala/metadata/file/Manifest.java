@@ -80,6 +80,9 @@ public interface Manifest {
 
     DataFile getFile(int fileIndex);
 
+    /** As ScanFile.countVariableBytes. */
+    long countVariableBytes(int fileIndex);
+
     default List<Object> getPartitionValues(int fileIndex) {
         return getFile(fileIndex).partitionValues();
     }

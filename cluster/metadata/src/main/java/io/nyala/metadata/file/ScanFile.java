@@ -1,5 +1,7 @@
 package io.nyala.metadata.file;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,28 @@ public sealed interface ScanFile permits DataFile, FilePart, JoinedFile {
 
     /** Nullable boxed values, in partition key order. */
     List<Object> partitionValues();
+
+    /** Returns the encoded size of the fields without a fixed size: the partition values and the external source. */
+    default long countVariableBytes() {
+        long byteCount = getDataFile().externalSource().size();
+        for (Object value : partitionValues()) {
+            byteCount += countValueBytes(value);
+        }
+        return byteCount;
+    }
+
+    /** Returns the part of countVariableBytes for one partition value. */
+    static long countValueBytes(@Nullable Object value) {
+        return switch (value) {
+            case String text -> CodedOutputStream.computeStringSizeNoTag(text);
+            case ByteString bytes -> bytes.size();
+            case List<?> elements ->
+                elements.stream()
+                        .mapToLong(element -> Long.BYTES + countValueBytes(element))
+                        .sum();
+            case null, default -> 0;
+        };
+    }
 
     /** The index of the first row in the Parquet file. */
     default long firstRow() {

@@ -9,6 +9,7 @@ import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.file.ScanFile;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Values;
@@ -193,6 +194,17 @@ public final class PackedManifest implements Manifest {
                 getPartitionValues(fileIndex),
                 externalSources == null ? ByteString.EMPTY : externalSources.getSource(fileIndex),
                 getVectors().findVector(fileIndex));
+    }
+
+    @Override
+    public long countVariableBytes(int fileIndex) {
+        long byteCount = externalSources == null ? 0 : externalSources.getSourceLength(fileIndex);
+        for (int keyIndex = 0; keyIndex < keys.length; keyIndex++) {
+            if (keys[keyIndex].dictionarySize > 0) {
+                byteCount += ScanFile.countValueBytes(getKeyValue(keyIndex, fileIndex));
+            }
+        }
+        return byteCount;
     }
 
     @Override

@@ -48,15 +48,19 @@ record PackedSources(PackedAttribute suffixOffsets, int offset) {
         return ByteString.copyFrom(parts);
     }
 
+    int getSourceLength(int fileIndex) {
+        long end = fileIndex + 1 < suffixOffsets.fileCount()
+                ? suffixOffsets.getValue(fileIndex + 1)
+                : suffixOffsets.packed().content().getBuffer().limit() - offset;
+        return (int) (suffixOffsets.getMinimum() + end - suffixOffsets.getValue(fileIndex));
+    }
+
     ByteString getSource(int fileIndex) {
         ByteBuffer buffer = suffixOffsets.packed().content().getBuffer();
         int prefixLength = (int) suffixOffsets.getMinimum();
         int start = offset + (int) suffixOffsets.getValue(fileIndex);
-        int end = fileIndex + 1 < suffixOffsets.fileCount()
-                ? offset + (int) suffixOffsets.getValue(fileIndex + 1)
-                : buffer.limit();
-        byte[] source = new byte[prefixLength + end - start];
-        buffer.get(offset, source, 0, prefixLength).get(start, source, prefixLength, end - start);
+        byte[] source = new byte[getSourceLength(fileIndex)];
+        buffer.get(offset, source, 0, prefixLength).get(start, source, prefixLength, source.length - prefixLength);
         return UnsafeByteOperations.unsafeWrap(source);
     }
 }

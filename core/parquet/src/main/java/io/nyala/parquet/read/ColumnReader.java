@@ -71,6 +71,12 @@ public final class ColumnReader {
         }
     }
 
+    /** Returns the heap that a reader of type takes at least. Nothing is allocated. */
+    public static long estimateInitialBytes(DataType type) {
+        int leafCount = type.countLeaves();
+        return type.children().isEmpty() ? LeafReader.OBJECT_BYTES : leafCount * EntryReader.getInitialBytes(leafCount);
+    }
+
     /** Whether type holds every value of column exactly, apart from a maximum length and from fields that it lacks. */
     public static boolean canRead(FileColumn.Supported column, DataType type) {
         return type.equals(chooseReadType(column, type));

@@ -19,20 +19,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryReader {
     static final int MAX_ENTRY_COUNT = 1 << 25;
-    private static final int BLOCK_ENTRY_COUNT = 1024;
+    private static final int MIN_BLOCK_ENTRY_COUNT = 16;
+    private static final int MAX_BLOCK_ENTRY_COUNT = 1024;
+
+    /** The entries in the blocks of all leaves of one column, unless each has MIN_BLOCK_ENTRY_COUNT. */
+    private static final int COLUMN_BLOCK_ENTRY_COUNT = 16 * 1024;
+
+    private static final int[] NO_LEVELS = new int[0];
 
     final LeafReader leaf;
 
     /** The entries of the rows that were read last. */
-    int[] repetitionLevels = new int[0];
+    int[] repetitionLevels = NO_LEVELS;
 
-    int[] definitionLevels = new int[0];
+    int[] definitionLevels = NO_LEVELS;
     int entryCount;
     int minDefinitionLevel;
 
     private final List<Vector> valueParts = new ArrayList<>();
-    private final int[] blockRepetitionLevels = new int[BLOCK_ENTRY_COUNT];
-    private final int[] blockDefinitionLevels = new int[BLOCK_ENTRY_COUNT];
+    private final int[] blockRepetitionLevels;
+    private final int[] blockDefinitionLevels;
     private int blockIndex;
     private int blockEnd;
     private @Nullable DataPage page;
@@ -45,8 +51,22 @@ final class EntryReader {
     /** Whether the next entries may be the end of the row before nextRow. */
     private boolean mayBeInsideRow;
 
-    EntryReader(LeafReader leaf) {
+    /** @param leafCount the number of leaves that are read from the column of leaf */
+    EntryReader(LeafReader leaf, int leafCount) {
         this.leaf = leaf;
+        int blockEntryCount = chooseBlockEntryCount(leafCount);
+        blockRepetitionLevels = new int[blockEntryCount];
+        blockDefinitionLevels = new int[blockEntryCount];
+    }
+
+    /** Returns getRetainedBytes of a new reader. */
+    static long getInitialBytes(int leafCount) {
+        return LeafReader.OBJECT_BYTES + 2L * Integer.BYTES * chooseBlockEntryCount(leafCount);
+    }
+
+    private static int chooseBlockEntryCount(int leafCount) {
+        return Integer.highestOneBit(
+                Math.clamp(COLUMN_BLOCK_ENTRY_COUNT / leafCount, MIN_BLOCK_ENTRY_COUNT, MAX_BLOCK_ENTRY_COUNT));
     }
 
     /** Call when the next page of leaf has been set. firstRow is the number of rows that start before it. */
@@ -94,7 +114,7 @@ final class EntryReader {
     }
 
     long getRetainedBytes() {
-        return 2L * Integer.BYTES * (BLOCK_ENTRY_COUNT + repetitionLevels.length);
+        return LeafReader.OBJECT_BYTES + 2L * Integer.BYTES * (blockDefinitionLevels.length + repetitionLevels.length);
     }
 
     /** Where each entry is a row, the pages before targetRow need no decompression. */
@@ -198,7 +218,7 @@ final class EntryReader {
         }
         page = page == null ? pages.loadPage() : page;
         blockIndex = 0;
-        blockEnd = Math.min(undecodedCount, BLOCK_ENTRY_COUNT);
+        blockEnd = Math.min(undecodedCount, blockDefinitionLevels.length);
         undecodedCount -= blockEnd;
         decodeLevels(page.repetitionLevels(), blockRepetitionLevels, leaf.column.repetitionLevel());
         decodeLevels(page.definitionLevels(), blockDefinitionLevels, leaf.column.valueLevel());

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The converter, buffers and open pages of one leaf of a column. */
 final class LeafReader {
+    /** The objects that read one leaf, without their arrays: readers, decoders, a page header and a vector. */
+    static final long OBJECT_BYTES = 1536;
+
     final Leaf column;
     final DataType type;
     final ReadBuffers buffers = new ReadBuffers();

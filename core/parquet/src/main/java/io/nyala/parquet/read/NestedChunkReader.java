@@ -2,6 +2,7 @@ package io.nyala.parquet.read;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
+import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
 import io.nyala.parquet.footer.FileColumn;
@@ -43,11 +44,14 @@ final class NestedChunkReader implements ChunkReader {
 
     private final List<EntryReader> entryReaders = new ArrayList<>();
     private final boolean requiresExactValues;
+    private final int leafCount;
+    private final ByteWindow sharedWindow = new ByteWindow();
     private final Assembler root;
 
     /** @param requiresExactValues as in ColumnReader; also has the levels of all fields of a struct compared */
     NestedChunkReader(Supported column, DataType type, boolean requiresExactValues) {
         this.requiresExactValues = requiresExactValues;
+        leafCount = type.countLeaves();
         root = createAssembler(column, type, new SlotLevels(0, 0));
     }
 
@@ -56,6 +60,7 @@ final class NestedChunkReader implements ChunkReader {
     }
 
     void openRowGroup(ParquetInput input, RowGroup rowGroup, boolean verifiesCrc, boolean seeksPages) {
+        sharedWindow.clearRange();
         for (EntryReader reader : entryReaders) {
             reader.leaf.openPages(input, rowGroup, verifiesCrc, seeksPages);
             reader.resetPosition(0);
@@ -69,7 +74,8 @@ final class NestedChunkReader implements ChunkReader {
     }
 
     long getRetainedBytes() {
-        return entryReaders.stream().mapToLong(EntryReader::getRetainedBytes).sum();
+        return sharedWindow.getCapacity()
+                + entryReaders.stream().mapToLong(EntryReader::getRetainedBytes).sum();
     }
 
     @Override
@@ -119,16 +125,21 @@ final class NestedChunkReader implements ChunkReader {
                     .toFlat()
                     .withNulls(findNulls(reader, slots, absent.presentLevel(), slotCount));
         }
-        EntryReader reader = new EntryReader(new LeafReader((Leaf) column, type, requiresExactValues));
-        entryReaders.add(reader);
+        EntryReader reader = addReader(new LeafReader((Leaf) column, type, requiresExactValues));
         return slotCount -> assembleScalars(reader, slots, slotCount);
+    }
+
+    private EntryReader addReader(LeafReader leaf) {
+        leaf.buffers.sharedWindow = leafCount > 1 ? sharedWindow : null;
+        entryReaders.add(new EntryReader(leaf, leafCount));
+        return entryReaders.getLast();
     }
 
     /** Returns the readers below container, and adds one for its levels if the type uses none of its leaves. */
     private List<EntryReader> getLevelSources(Supported container, int firstReaderIndex) {
         if (entryReaders.size() == firstReaderIndex) {
             Leaf leaf = container.listLeaves().getFirst();
-            entryReaders.add(new EntryReader(new LeafReader(leaf, leaf.getType(), false)));
+            addReader(new LeafReader(leaf, leaf.getType(), false));
         }
         return List.copyOf(entryReaders.subList(firstReaderIndex, entryReaders.size()));
     }

@@ -44,6 +44,9 @@ final class PageReader {
     /** The rest of a chunk is read at once if it is at most this long. */
     private static final int SINGLE_READ_BYTES = 128 * 1024;
 
+    /** An input may round a range up to blocks of this size, so a leaf keeps only an exact copy of a shorter one. */
+    private static final int MAX_COPIED_BYTES = 8 * 1024;
+
     /** A shorter chunk is read faster than its offset index. */
     private static final int MIN_INDEXED_BYTES = 64 * 1024;
 
@@ -402,9 +405,22 @@ final class PageReader {
                     ? remainingBytes
                     : Math.min(remainingBytes, length + USUAL_HEADER_BYTES);
             readLength = locations == null ? readLength : length;
-            input.loadWindow(window, position, (int) readLength);
+            loadWindow(position, (int) readLength);
             buffers.readByteCount += readLength;
         }
         return new Range(window.getBytes(), window.getIndex(position), length);
+    }
+
+    private void loadWindow(long position, int length) {
+        ByteWindow shared = buffers.sharedWindow;
+        if (shared == null || length > MAX_COPIED_BYTES) {
+            input.loadWindow(buffers.window, position, length);
+            return;
+        }
+        if (!shared.containsRange(position, length)) {
+            input.loadWindow(shared, position, length);
+        }
+        System.arraycopy(
+                shared.getBytes(), shared.getIndex(position), buffers.window.prepareRange(position, length), 0, length);
     }
 }

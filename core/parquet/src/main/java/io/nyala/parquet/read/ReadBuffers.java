@@ -10,6 +10,10 @@ final class ReadBuffers {
     final ByteWindow window = new ByteWindow();
     final ByteWindow filterWindow = new ByteWindow();
 
+    /** Common to the leaves of a nested column. It receives the whole checksum blocks around a short range. */
+    @Nullable
+    ByteWindow sharedWindow;
+
     /** The Bloom filter whose file the bytes of filterWindow come from. */
     @Nullable
     BloomFilterLocation filterInWindow;

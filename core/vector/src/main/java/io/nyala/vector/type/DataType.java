@@ -246,6 +246,15 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
         return this;
     }
 
+    /** Returns the number of scalar types on all levels, which is the number of its column chunks in a Parquet file. */
+    public int countLeaves() {
+        int count = 0;
+        for (DataType child : children) {
+            count += child.countLeaves();
+        }
+        return Math.max(1, count);
+    }
+
     /** Stops counting above MAX_NODE_COUNT. A type that repeats another can double in size at each level. */
     private int countNodes() {
         int count = 1;

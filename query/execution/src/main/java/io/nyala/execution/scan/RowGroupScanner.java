@@ -264,7 +264,7 @@ final class RowGroupScanner {
     /** Moves part to its next selected row, and returns false if there is none. */
     private boolean openColumns(RowGroupPart part) {
         part.nextRow = getRows(part).findNextRow(part.nextRow);
-        maxStepRowCount = WIDE_STEP_ROW_COUNT;
+        maxStepRowCount = Math.min(WIDE_STEP_ROW_COUNT, program.maxBatchRowCount);
 
         if (input != null && !part.isFinished()) {
             boolean readsAllRows = part.nextRow == 0 && getRows(part).getRangeEnd(0) == part.rowGroup.rowCount();

@@ -7,6 +7,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
+import io.nyala.parquet.read.ColumnReader;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.vector.Batch;
@@ -22,9 +23,22 @@ import java.util.Set;
 
 /** A scan's columns and its filter, split into predicates on partition values and on rows. Immutable. */
 final class ScanProgram {
+    private static final long TARGET_BATCH_VALUE_COUNT = 256 << 10;
+
+    /** A batch may have up to MAX_BATCH_VALUE_COUNT values to reach this many rows. */
+    private static final long MIN_BATCH_ROW_COUNT = 64;
+
+    private static final long MAX_BATCH_VALUE_COUNT = 4 << 20;
+
     final List<ScanColumn> scanColumns;
     final List<Column> columns;
     final int[] outputIndexes;
+
+    /** The heap that the readers of one instance take before they read a page. */
+    final long readerBytes;
+
+    /** Bounds the values of one batch over the leaves of all columns. */
+    final int maxBatchRowCount;
 
     /** The reorderable ones come first. */
     final List<ScanPredicate> rowPredicates = new ArrayList<>();
@@ -35,6 +49,14 @@ final class ScanProgram {
         scanColumns = scan.columns();
         columns = scanColumns.stream().map(ScanColumn::column).toList();
         outputIndexes = scan.outputs().stream().mapToInt(columns::indexOf).toArray();
+        long byteCount = 0;
+        long leafCount = 0;
+        for (Column column : columns) {
+            byteCount += ColumnReader.estimateInitialBytes(column.type());
+            leafCount += column.type().countLeaves();
+        }
+        readerBytes = byteCount;
+        maxBatchRowCount = chooseBatchRowCount(Math.max(1, leafCount));
         Map<Set<Column>, List<Expression>> reorderableByColumns = new LinkedHashMap<>();
         List<Expression> orderedConjuncts = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
@@ -51,6 +73,11 @@ final class ScanProgram {
         orderedConjuncts.forEach(conjunct -> addCondition(conjunct, false));
         // An expression may fail for a row that the scan's own filter rejects.
         filters.stream().filter(filter -> !(filter.value() instanceof Column)).forEach(this::addRuntimeFilter);
+    }
+
+    private static int chooseBatchRowCount(long leafCount) {
+        long valueCount = Math.clamp(MIN_BATCH_ROW_COUNT * leafCount, TARGET_BATCH_VALUE_COUNT, MAX_BATCH_VALUE_COUNT);
+        return (int) Long.highestOneBit(Math.max(1, valueCount / leafCount));
     }
 
     boolean isPartitionKey(int columnIndex) {

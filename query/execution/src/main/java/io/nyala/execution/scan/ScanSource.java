@@ -3,6 +3,7 @@ package io.nyala.execution.scan;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.execution.memory.InFlightMemory;
+import io.nyala.execution.memory.MemoryContentionException;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.memory.PageAllowance;
 import io.nyala.execution.pipeline.OperatorContext;
@@ -84,7 +85,7 @@ final class ScanSource implements Source {
             piece = takePiece();
             if (piece == null) {
                 return null;
-            } else if (queue.readsFiles() && (reservation == null || followsFinishedPiece)) {
+            } else if (queue.readsFiles() && (scanner == null || followsFinishedPiece)) {
                 reservePageMemory();
             }
         }
@@ -261,8 +262,11 @@ final class ScanSource implements Source {
         if (reservation == null) {
             return;
         }
-        inFlightMemory.recordBytes(getScanner().getDecodedBytes() + footerBytes);
         long pageBytes = getScanner().getRetainedBytes();
+        // A permit includes MIN_GRANTED_BYTES per thread. An instance keeps further pages whether or not they are
+        // granted.
+        long excessBytes = Math.max(0, pageBytes - MIN_GRANTED_BYTES);
+        inFlightMemory.recordBytes(getScanner().getDecodedBytes() + footerBytes + excessBytes);
         if (pageBytes > grantedBytes) {
             grantedBytes = Math.max(MIN_GRANTED_BYTES, reservation.reserveUpTo(pageBytes));
         }
@@ -287,7 +291,7 @@ final class ScanSource implements Source {
 
     /** An instance whose pages have not been granted leaves the remaining pieces to the others, and so frees its pages. */
     private @Nullable ScanPiece takePiece() {
-        boolean exceedsGrant = scanner != null && scanner.getRetainedBytes() > grantedBytes;
+        boolean exceedsGrant = scanner == null ? !requestReaderMemory() : scanner.getRetainedBytes() > grantedBytes;
         isFinished = isFinished || (exceedsGrant && queue.tryRemoveReader(finishedPiece));
         ScanPiece next = isFinished ? null : queue.takePiece(finishedPiece, prefersNewPiece);
         if (next != null && next.file == null && finishedPiece != null && finishedPiece.cursor == next.cursor) {
@@ -303,10 +307,32 @@ final class ScanSource implements Source {
         return next;
     }
 
+    /** Returns whether the memory of the readers has been granted, or needs no grant. Call before they are created. */
+    private boolean requestReaderMemory() {
+        long byteCount = getChargedReaderBytes();
+        if (byteCount > context.getPageAllowance().getMaxPageBytes()) {
+            throw new MemoryContentionException(
+                    "out of memory: column readers of %d MiB need a permit on every worker".formatted(byteCount >> 20),
+                    byteCount);
+        }
+        return byteCount == 0 || isFinished || getReservation().tryReserve(byteCount);
+    }
+
+    /** The PageAllowance covers smaller readers. */
+    private long getChargedReaderBytes() {
+        return queue.readsFiles() && program.readerBytes > MIN_GRANTED_BYTES ? program.readerBytes : 0;
+    }
+
     private void reservePageMemory() {
-        reservation = reservation == null ? context.createReservation() : reservation;
-        reservation.setBytes(getScanner().getRetainedBytes());
+        getReservation().setBytes(Math.max(getChargedReaderBytes(), getScanner().getRetainedBytes()));
         setAllowanceBytes(0);
+    }
+
+    private MemoryReservation getReservation() {
+        if (reservation == null) {
+            reservation = context.createReservation();
+        }
+        return reservation;
     }
 
     private void closeFinishedPiece() {

@@ -95,7 +95,8 @@ final class FragmentBuilder {
         PrunedScan pruned = pruner.pruneScan(scan);
         Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
         long listedRowCount = filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE;
-        ScanFiles.reserveMemory(context, Math.min(pruned.getFileCount(), listedRowCount));
+        long maxFileCount = Math.min(pruned.getFileCount(), listedRowCount);
+        ScanFiles.reserveMemory(context, maxFileCount, pruned.countVariableBytes(maxFileCount));
         List<ScanFile> files = pruner.listFiles(scan, listedRowCount);
         if (files.isEmpty() && scan != plannedScan) {
             // The fragments must be the same as if a file of hidden rows had matched.

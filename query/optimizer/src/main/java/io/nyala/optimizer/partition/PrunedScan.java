@@ -86,6 +86,18 @@ public final class PrunedScan {
         return fileCount;
     }
 
+    /** Returns the sum of ScanFile.countVariableBytes over the first maxFileCount files, without listing them. */
+    public long countVariableBytes(long maxFileCount) {
+        long byteCount = 0;
+        long remainingCount = maxFileCount;
+        for (FileSelection selection : selections) {
+            for (int index = 0; index < selection.fileCount() && remainingCount > 0; index++, remainingCount--) {
+                byteCount += selection.manifest().countVariableBytes(selection.getFileIndex(index));
+            }
+        }
+        return byteCount;
+    }
+
     public boolean isExternal() {
         return !selections.isEmpty() && selections.getFirst().manifest().isExternal();
     }

@@ -86,7 +86,7 @@ public final class PreparedPlans {
             storedPlan
                     .scans()
                     .forEach(scan ->
-                            ScanFiles.reserveMemory(context, scan.files().size()));
+                            ScanFiles.reserveMemory(context, scan.files().size(), scan.countVariableBytes()));
             return storedPlan;
         }
         PlannedQuery plan = QueryPlanner.planQuery(root, resultColumns, context);
@@ -114,7 +114,9 @@ public final class PreparedPlans {
                 + plan.plan().fragments().stream()
                         .mapToLong(fragment -> estimateTreeBytes(fragment.root()))
                         .sum();
-        return Math.clamp(BYTES_PER_OBJECT * objectCount + treeBytes, 0, Integer.MAX_VALUE);
+        long variableBytes =
+                plan.scans().stream().mapToLong(ScanFiles::countVariableBytes).sum();
+        return Math.clamp(BYTES_PER_OBJECT * objectCount + treeBytes + variableBytes, 0, Integer.MAX_VALUE);
     }
 
     private static long estimateTreeBytes(PlanNode root) {

@@ -239,6 +239,65 @@ class SessionHeapTest {
         waitUntil("one of two queries that hold the value waits", () -> countSessions("state = 'queued'") == 1);
     }
 
+    /** The third and fourth executions reuse a stored plan. */
+    @Test
+    void fileListsAreChargedForTheCopiesOfTheirPartitionValues() throws Exception {
+        int partitionCount = 100;
+        int keyBytes = 8000;
+        cluster.executeSql(0, """
+                CREATE TABLE long_keys PARTITIONED BY (path) AS
+                    SELECT id, lpad(id::text, %d, 'é') AS path FROM generate_series(1, %d) id;
+                GRANT SELECT ON long_keys TO analyst""".formatted(keyBytes / 2, partitionCount));
+
+        for (int queryCount = 1; queryCount <= 4; queryCount++) {
+            Connection connection = connections.get(queryCount);
+            LocalCluster.executeSql(
+                    connection,
+                    "PREPARE p AS SELECT max(step) FROM long_keys, generate_series(1, 1000000000000 + id) step");
+            var _ = QueryCluster.startQuery(connection, "EXECUTE p");
+            long minChargedBytes = 3L * queryCount * partitionCount * keyBytes;
+            waitUntil("three copies of the keys are charged per query", () -> readChargedBytes() >= minChargedBytes);
+        }
+    }
+
+    /** The readers of 16,000 fields take an eighth of the pool, and each field has several blocks of levels. */
+    @Test
+    void concurrentScansOfAStructWithManyFieldsFitTheHeap() throws Exception {
+        String groupType = "STRUCT(%s)".formatted(joinParts(1600, ", ", "f%d int"));
+        String type = "STRUCT(%s)".formatted(joinParts(10, ", ", "g%d " + groupType));
+        String source = """
+                SELECT id, CASE WHEN id %% 3 > 0 THEN ROW(%s)::%s END AS v
+                FROM (SELECT id, ROW(%s) AS g FROM generate_series(1, 40) id) s""".formatted(joinParts(10, ", ", "g"), type, joinParts(1600, ", ", "nullif(id, %d)"));
+        cluster.executeSql(0, """
+                CREATE TABLE fields (id int, v %s);
+                INSERT INTO fields %s;
+                GRANT SELECT ON fields TO analyst""".formatted(type, source));
+        String sql = "SELECT id, md5(v::text) FROM (%s) t ORDER BY id";
+        List<List<String>> expectedRows = cluster.executeSql(0, sql.formatted(source));
+
+        List<CompletableFuture<QueryCluster.Result>> results = connections.subList(0, 16).stream()
+                .map(connection -> QueryCluster.startQuery(connection, sql.formatted("SELECT * FROM fields")))
+                .toList();
+
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.join().rows()).isEqualTo(expectedRows));
+    }
+
+    /** Each scan holds 18 MB of pages and each result has 10 MB, and the coordinator runs 50 queries at a time. */
+    @Test
+    void aBurstOfWideResultsWaitsForMemory() throws Exception {
+        cluster.executeSql(0, """
+                CREATE TABLE broad AS SELECT %s FROM generate_series(1, 1000) id;
+                GRANT SELECT ON broad TO analyst""".formatted(joinParts(1250, ", ", "id::bigint + %1$d AS c%1$d")));
+        List<CompletableFuture<QueryCluster.Result>> results = connections.stream()
+                .map(connection -> QueryCluster.startQuery(
+                        connection, "BEGIN; DECLARE c CURSOR FOR SELECT * FROM broad WHERE c1 <> 5; COMMIT"))
+                .toList();
+
+        assertThat(results)
+                .allSatisfy(result -> assertThat(result.join().error()).isNull());
+    }
+
     @Test
     void queriesOfTheFileListCountTowardTheBoundOfRunningQueries() {
         for (Connection connection : connections) {
