@@ -29,8 +29,13 @@ class PackedSourcesTest {
             FileAttributes bounds = new FileAttributes(new int[] {600 + files.size() % 2}, new long[] {files.size()});
             manifests = manifests.appendManifests(
                     ManifestWriter.writeEntries(List.of(new ManifestEntry(files.getLast(), bounds))));
-            assertThat(new PackedManifest(manifests.blobs().getFirst()).getFiles())
-                    .isEqualTo(files);
+            PackedManifest manifest = new PackedManifest(manifests.blobs().getFirst());
+            assertThat(manifest.getFiles()).isEqualTo(files);
+            for (int index = 0; index < files.size(); index++) {
+                assertThat(manifest.countVariableBytes(index))
+                        .isEqualTo(files.get(index).countVariableBytes())
+                        .isGreaterThan(files.get(index).externalSource().size());
+            }
         }
         ManifestList.Removal removal = manifests.removeFiles(FileSelector.ofFileIds(List.of(0L, 4L)));
         assertThat(new PackedManifest(removal.remaining().blobs().getFirst()).getFiles())
