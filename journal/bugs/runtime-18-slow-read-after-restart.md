@@ -33,7 +33,7 @@ No run without a stop gave 08006 itself, and the original run left no trace, so 
 
 **The failed query among 66,074** cannot be explained: its error was not recorded. It ran on a cold cluster that was overloaded to a p99 of 17 s, where a refusal with 53000 is within the promises. The benchmark's report prints each kind of error.
 This part stays open, since another error cannot be ruled out. `KnownOverloadBugsTest.overloadedColdClusterFailsQueriesOnlyByAdmission` has 100 sessions query and load a new cluster.
-It is marked as an intermittent known bug, and has not been seen to fail.
+It is marked as an intermittent known bug, and has not been seen to fail. A further run on the code of 0.6, on three shared cores, passed too.
 
 **Test.** `RestartWaitSimulationTest` bounds both waits in virtual time, and passed without a change. `RestartLatencyTest` had been marked as an intermittent known bug, for an assertion of 15 s
 that included execution and was never seen to fail. That assertion now blocks CI, for a scan and for a read without one; the only accepted error is 57P03. The history checker keeps its limit.

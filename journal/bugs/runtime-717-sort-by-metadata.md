@@ -11,4 +11,6 @@
 A kind of change that derives a new entry from the old one could omit the row count, partition and bounds, and so might get below the size of the load. It would still send an id, a size and a checksum per file, so the traffic would stay proportional to the files.
 It changes no result, and was left as an optimization.
 
+A second review built nothing either. The load costs one entry per file, and the rewrite one entry and one removal, so the test's bound needs that new kind of change, with a feature level. No further measurement was made.
+
 **Test.** `SortedTableTest.sortingExistingFilesSendsLessMetadataThanTheirLoad`.

@@ -12,7 +12,7 @@
 
 **Cause.** The estimator removed the extremes only from a scan with conditions of the reader, and used all other statistics unchanged.
 
-**Fix.** Every estimate takes its statistics from `VisibleStatistics`. A table below a barrier that hides rows or computes a condition has no extremes there, except the rounded ones of a partition key of time.
+**Fix.** Every estimate takes its statistics from `VisibleStatistics`. A table below a barrier that hides rows or computes a value has no extremes there, except the rounded ones of a partition key of time.
 A column that the role cannot read in all rows has no counts either, if the role that logged in may write the table; `SET ROLE` does not lift that. Under a scan limit, such a statement gets the estimate of a barrier.
 
 **Rejected.** Rounding the distinct count: a writer adds values until it is just below a step. Hiding the counts from every reader: a role that cannot write learns only the documented totals.

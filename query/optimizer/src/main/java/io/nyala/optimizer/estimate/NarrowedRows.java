@@ -88,11 +88,10 @@ public final class NarrowedRows {
             isClustered = pruner.isClusteringKey(scan, scanColumn);
             ColumnStatistics statistics =
                     pruner.getStatistics(scan).columnsById().get(scanColumn.tableColumnId());
+            long valueCount = pruner.estimateDistinctCount(scan, scanColumn);
             distinctCount = Math.min(
                     scanColumn.partitionKeyIndex() >= 0 ? fileCount : rowCount,
-                    statistics == null || statistics.distinctCount() == 0
-                            ? rowCount
-                            : (double) statistics.distinctCount());
+                    valueCount == 0 ? rowCount : (double) valueCount);
             estimate = ColumnEstimate.fromStatistics(column.type(), statistics, new ColumnSource(rowCount), rowCount);
         }
 

@@ -80,6 +80,11 @@ public final class PartitionPruner {
         return statistics.getStatistics(getTable(scan));
     }
 
+    /** As VisibleStatistics.estimateDistinctCount. */
+    public long estimateDistinctCount(TableScan scan, ScanColumn column) {
+        return statistics.estimateDistinctCount(getTable(scan), column.tableColumnId());
+    }
+
     public IndexPruner getIndexes() {
         return indexes;
     }

@@ -8,7 +8,6 @@ import io.nyala.optimizer.PlanningContext;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.type.TypeKind;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -33,8 +32,8 @@ public final class VisibleStatistics {
     public VisibleStatistics(PlanningContext context, PlanNode root) {
         this.context = context;
         hiddenTableIds = PlanTraversal.findNodes(root, SecurityBarrier.class).stream()
-                .filter(barrier -> barrier.hidesRows()
-                        || PlanTraversal.containsNode(barrier, VisibleStatistics::computesCondition))
+                .filter(barrier ->
+                        barrier.hidesRows() || PlanTraversal.containsNode(barrier, VisibleStatistics::computesValue))
                 .flatMap(barrier -> PlanTraversal.findNodes(barrier, PlanNode.TableScan.class).stream())
                 .map(scan -> (int) scan.tableId())
                 .collect(Collectors.toSet());
@@ -44,12 +43,24 @@ public final class VisibleStatistics {
         return statisticsByTable.computeIfAbsent(table, this::restrictStatistics);
     }
 
-    /** A filter on such an output becomes a comparison of a column that the view may omit. */
-    private static boolean computesCondition(PlanNode node) {
+    /**
+     * Returns the distinct count for max_scanned_bytes, which needs one, or 0 if it is unknown. That of a guessable column is
+     * the nearest power of four, which a writer can observe changing only once per quadrupling.
+     */
+    long estimateDistinctCount(TableMetadata table, int columnId) {
+        ColumnStatistics measured = table.getStatistics().columnsById().get(columnId);
+        long count = measured == null ? 0 : measured.distinctCount();
+        return count == 0
+                        || !context.guessableColumnFinder().apply(table.getId()).contains(columnId)
+                ? count
+                : 1L << (2 * Math.round(Math.log((double) count) / Math.log(4)));
+    }
+
+    /** The estimate of such an output follows the extremes of its operands, which the view may omit or round. */
+    private static boolean computesValue(PlanNode node) {
         return node instanceof PlanNode.Project project
                 && project.expressions().stream()
-                        .anyMatch(value -> value.type().kind() == TypeKind.BOOLEAN
-                                && !value.getChildren().isEmpty());
+                        .anyMatch(value -> !value.getChildren().isEmpty());
     }
 
     private TableStatistics restrictStatistics(TableMetadata table) {

@@ -51,6 +51,20 @@ class HiddenStatisticsTest extends ClientTestBase {
         assertThat(listRowOrders("low_view WHERE is_low")).isEqualTo(listRowOrders("high_view WHERE is_low"));
     }
 
+    @Test
+    void joinOrderDoesNotDependOnTheDigitsThatACastRemoves() throws SQLException {
+        for (String name : List.of("low", "high")) {
+            execute(
+                    "CREATE TABLE %s AS SELECT id, CASE WHEN id < 3 THEN 0.4 WHEN id = 3 THEN %s ELSE 1.0 END AS score FROM generate_series(1, 1000) id"
+                            .formatted(name, name.equals("low") ? "1.01" : "1.49"),
+                    "CREATE VIEW %1$s_view AS SELECT id, score::int AS rounded_score FROM %1$s".formatted(name),
+                    "GRANT SELECT ON " + name + "_view TO PUBLIC");
+        }
+
+        assertThat(listRowOrders("low_view WHERE rounded_score < 1"))
+                .isEqualTo(listRowOrders("high_view WHERE rounded_score < 1"));
+    }
+
     /** A guess that equals a hidden value leaves the number of distinct values unchanged. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -100,6 +114,21 @@ class HiddenStatisticsTest extends ClientTestBase {
         execute("CREATE VIEW load_days AS " + viewQuery, "GRANT SELECT ON load_days TO " + readerName);
 
         assertThat(skipsPartitions()).isEqualTo(isSkipping);
+    }
+
+    @Test
+    void scanLimitAppliesToAWriterWithoutStatistics() throws SQLException {
+        execute(
+                "CREATE TABLE loads PARTITIONED BY (day, shard) AS SELECT id % 2 AS day, id / 2 % 50 AS shard, md5(id::text) AS note FROM generate_series(0, 19999) id",
+                "GRANT SELECT, INSERT ON loads TO PUBLIC",
+                "CREATE POLICY most ON loads USING (shard <> 7)",
+                "ALTER TABLE loads ENABLE ROW LEVEL SECURITY",
+                "CREATE RESOURCE GROUP " + readerName + " WITH (max_scanned_bytes = '50 kB')",
+                "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
+
+        assertFails(reader, "SELECT max(note) FROM loads WHERE day = 1", "53400");
+        assertThat(query(reader, "SELECT count(note) FROM loads WHERE shard = 1"))
+                .containsExactly("400");
     }
 
     @Test

@@ -1,0 +1,14 @@
+# security-1641: an `INSERT` grant let a role under a policy pass its scan limit
+
+**Found by** a model tester of the fix of [security-1440](security-1440-estimates-reveal-hidden-values.md), which had caused it. No release has it.
+
+**Symptom.** The role read a whole table of 18 MB under a limit of 2 MB, with a range of the sort key that covered all its ten values.
+
+**Cause.** That fix hid the distinct counts from such a role, and the limit's estimate takes a column without one for unique.
+
+**Fix.** For the share that a condition on a partition key, a sort key or an index selects, the estimate takes the count rounded to the nearest power of four. Plans still get none.
+
+**Cost.** That share can be wrong by a factor of two per key. A writer under a scan limit can observe when the rounded count changes, and so test one guess of such a key each time that the count quadruples.
+Assuming that no condition excludes anything would close that, and refuse every lookup of such a role.
+
+**Test.** `HiddenStatisticsTest.scanLimitAppliesToAWriterWithoutStatistics`, which never ran without the fix.
