@@ -77,7 +77,7 @@ Files from a running Hive, beyond the tests' fixtures, and clusters of more than
 It lacked primary keys, rollups and prepared statements, which now have cases of their own, and pass.
 `DefinitionEffectTest` shows that no listing, `EXPLAIN`, `PREPARE` or `CREATE` runs a call. It lacked `CREATE FUNCTION`, `LIKE`, `SHOW CREATE TABLE`, `pg_get_expr` and the `EXPLAIN` of `UPDATE` and `MERGE`, which pass.
 
-`RollupEquivalenceTest` takes every storable aggregate through excluded failing rows on native and external tables, and those of `double precision` on an automatic rollup. Its time fields run only on a declared rollup of a native table.
+`RollupEquivalenceTest` takes every storable aggregate through excluded failing rows on native and external tables, and those of `double precision` on an automatic rollup. Its time fields run on declared rollups of both kinds of table, and on no automatic one.
 
 `ForeignValuesTest.edgeValueHasOneOutcomeInEveryPositionAndOnEveryPath` takes 16 values through a column, a field, an element, a map's key and its value, on the four paths. Defaults and partition values have only single cases.
 A wider comparison by script found lake-1464 and lake-1465. It also showed a difference that stays: `COPY` converts a value that fits a narrower type, while an import or an external table, which keep the file, refuse that type with 42804.

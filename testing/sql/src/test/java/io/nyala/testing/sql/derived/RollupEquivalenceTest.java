@@ -40,6 +40,9 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
             "is_valid",
             "wide_float, wide_float / 4");
 
+    private static final List<String> TIME_UNITS =
+            List.of("second", "minute", "hour", "day", "week", "month", "quarter", "year");
+
     /** Each takes a call, and excludes the failing rows above the scan or not at all. */
     private static final List<String> QUERY_FORMATS = List.of(
             // The rounding of a result with extreme values depends on the plan.
@@ -157,8 +160,27 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
                 SET TIME ZONE 'UTC';
                 CREATE TABLE events AS SELECT at, at::timestamp AS local_at
                 FROM (SELECT timestamptz '2024-12-31 23:59:58' + i * interval '0.375 s' + i % 5 * interval '1001 hours' AS at FROM generate_series(1, 200) i) t""");
-        List<String> units = List.of("second", "minute", "hour", "day", "week", "month", "quarter", "year");
-        List<String> fields = new ArrayList<>(units);
+        checkTimeFields(TIME_UNITS);
+    }
+
+    /** A worker covers an external file only after it has scanned it, so the first units are computed from the rows. */
+    @Test
+    void everyTimeFieldOfAnExternalTableEqualsThatOfTheRows() throws Exception {
+        Path directory = Files.createDirectory(externalDirectory.resolve("events"));
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("""
+                    COPY (SELECT local_at::timestamptz AS "at", local_at FROM (SELECT make_timestamp(1735689598000000 + i * 375000 + i %% 5 * 3603600000000) AS local_at
+                        FROM range(200) r (i))) TO '%s/0.parquet'""".formatted(directory));
+        }
+        execute("SET TIME ZONE 'UTC'; CREATE EXTERNAL TABLE events STORED AS PARQUET LOCATION '%s'"
+                .formatted(directory.toUri()));
+        checkTimeFields(List.of("second", "day"));
+    }
+
+    /** Compares every field and unit of the table events on a rollup by each of rollupUnits. */
+    private void checkTimeFields(List<String> rollupUnits) throws SQLException {
+        List<String> fields = new ArrayList<>(TIME_UNITS);
         fields.addAll(List.of(
                 "microseconds",
                 "milliseconds",
@@ -171,22 +193,24 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
                 "millennium",
                 "epoch",
                 "julian"));
-        for (String unit : units) {
+        for (String unit : rollupUnits) {
             execute(
                     "CREATE ROLLUP by_time AS SELECT date_trunc('%s', at), date_trunc('%1$s', local_at) FROM events GROUP BY 1, 2"
                             .formatted(unit));
+            for (String otherUnit : TIME_UNITS) {
+                checkResult("SELECT date_trunc('%s', at), count(*) FROM events GROUP BY 1".formatted(otherUnit));
+            }
+            Await.waitUntil(
+                    "a file is covered",
+                    () -> readCounter(
+                                    "SELECT date_trunc('%s', at), count(*) FROM events GROUP BY 1".formatted(unit),
+                                    "rollup files")
+                            > 0);
             for (String field : fields) {
                 checkResult(
                         "SELECT extract(%s FROM at), date_part('%1$s', local_at), count(*) FROM events GROUP BY 1, 2"
                                 .formatted(field));
             }
-            for (String otherUnit : units) {
-                checkResult("SELECT date_trunc('%s', at), count(*) FROM events GROUP BY 1".formatted(otherUnit));
-            }
-            assertThat(readCounter(
-                            "SELECT date_trunc('%s', at), count(*) FROM events GROUP BY 1".formatted(unit),
-                            "rollup files"))
-                    .isPositive();
             execute("DROP ROLLUP by_time");
         }
     }
