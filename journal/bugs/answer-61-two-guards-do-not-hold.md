@@ -21,7 +21,7 @@ renamed instead of the names; `ColumnRenamer` moved to the module `plan` for tha
 **Fix for a recursive term.** A work table can be read twice. `StoredOuterRows` makes the volatile rows the anchor of a nested recursion, whose one productive iteration evaluates the subquery.
 It does so for every correlated subquery over such rows, since a later one could not look through that recursion for its outer values.
 
-**Cost.** Such a `FULL JOIN` gathers each side on one worker and sorts its pairs twice, also if its subquery cannot fail. Without an equality in its condition it sorts the cross product.
+**Cost.** Such a `FULL JOIN` gathers each side on one worker and sorts its pairs twice; [answer-1603](answer-1603-guarded-full-join-is-slow.md) limits that to subqueries that can fail. Without an equality in its condition it sorts the cross product.
 `CREATE TABLE AS` treats its `numeric` columns as computed. Such a recursive term starts two more iterations in each of its own. Neither was timed.
 
 **Test.** The last four cases of `subquery/guards.slt`. They replace `SubqueryGuardTest`, whose two queries failed before. Of 900 generated queries and `MERGE` statements on three workers, 874 equal

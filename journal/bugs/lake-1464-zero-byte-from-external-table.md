@@ -8,6 +8,6 @@
 
 **Fix.** A write whose plan reads an external table validates the text that it stores. Validating the scan was rejected: one such value would fail every query of its column, with no way to clean it.
 
-**Cost.** One pass over the text of such writes, not measured. One field of the start of an attempt, which a worker of 0.5 ignores. Such a `MERGE` or `UPDATE` also fails for a zero byte that 0.5 stored in a row that it changes.
+**Cost.** One pass over the text of such writes, not measured. One field of the start of an attempt, which a worker of 0.5 ignores. [lake-1600](lake-1600-row-change-stores-zero-byte.md) covers changes of rows.
 
 **Test.** `ForeignValuesTest.textWithAZeroByteIsReadButNotStored`, which failed before.

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,11 +63,19 @@ public final class ViewPrinter {
             ViewMetadata view = expansion.getView();
             List<String> names =
                     view.getColumns().stream().map(column -> column.name()).toList();
+            String source = " FROM (" + query + ") AS " + ViewTextEditor.formatAlias(view.getName(), names);
+            if (plan.outputs().size() > names.size()) {
+                // A view of release 0.3 expands the current fields of another view's row, and returns only its own
+                // columns.
+                return names.stream()
+                        .map(SqlQuoting::quoteIdentifier)
+                        .collect(Collectors.joining(", ", "SELECT ", source));
+            }
             return !namesColumns
                             || names.equals(
                                     plan.getFields().stream().map(Field::name).toList())
                     ? query
-                    : "SELECT * FROM (" + query + ") AS " + ViewTextEditor.formatAlias(view.getName(), names);
+                    : "SELECT *" + source;
         });
     }
 

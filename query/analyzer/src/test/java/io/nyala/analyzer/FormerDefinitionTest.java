@@ -262,6 +262,18 @@ class FormerDefinitionTest {
                         null));
     }
 
+    /** Release 0.3 recorded no fields of another view's row, so the text of such a view can gain columns. */
+    @Test
+    void definitionOmitsTheColumnsThatItsTextHasGained() {
+        ViewMetadata view = createView(new ViewDefinition(
+                "SELECT 1 AS kg, 2 AS added",
+                List.of(new Column(1, "kg", DataType.INTEGER, false)),
+                SEARCH_PATH,
+                List.of()));
+
+        assertThat(printView(view, "UTC").text()).startsWith("SELECT kg FROM (SELECT 1 AS kg, 2 AS added) AS ");
+    }
+
     private PrintedText printFunction() {
         SqlFunction function = SqlFunction.decodeFunction(
                 snapshot.getObjects().findObject(FUNCTION_ID).orElseThrow());

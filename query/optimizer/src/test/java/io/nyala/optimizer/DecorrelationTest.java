@@ -35,6 +35,18 @@ final class DecorrelationTest {
     }
 
     @Test
+    void numbersTheRowsOfAFullJoinOnlyForAGuardedSubqueryThatCanFail() {
+        String format =
+                "SELECT d.id FROM depots d FULL JOIN regions r ON CASE WHEN capacity < zone THEN r.id = (%s) END";
+
+        assertThat(explainQuery(format.formatted("SELECT id FROM customers"))).doesNotContain("row_number");
+        assertThat(explainQuery(format.formatted("SELECT max(id) FROM customers c WHERE c.region_id = d.id")))
+                .doesNotContain("row_number");
+        assertThat(explainQuery(format.formatted("SELECT max(id / capacity) FROM customers")))
+                .contains("row_number");
+    }
+
+    @Test
     void countsZeroForAnOuterRowWithoutAGroup() {
         assertThat(explainQuery("SELECT (SELECT count(*) FROM depots WHERE region_id = r.id) FROM regions r"))
                 .contains("coalesce(count, 0)")

@@ -122,7 +122,9 @@ final class IcebergTypes {
                 mapped == null
                         ? unmappedNames
                         : mapped.names().stream()
-                                .sorted(Comparator.<String, Boolean>comparing(field.name()::equals)
+                                .sorted(Comparator.<String, Boolean>comparing(
+                                                fileName -> wasNameOfSibling(schemas, field.fieldId(), fileName))
+                                        .thenComparing(field.name()::equals)
                                         .thenComparingInt(
                                                 fileName -> findLastSchemaIndex(schemas, field.fieldId(), fileName))
                                         .thenComparing(Comparator.naturalOrder()))
@@ -136,6 +138,19 @@ final class IcebergTypes {
                     .fields()
                     .forEach(child -> addField(field.fieldId(), child, child.name(), nameMapping, schemas, fields));
         }
+    }
+
+    /** Whether another field of the same struct has had name while fieldId existed. */
+    private static boolean wasNameOfSibling(List<Schema> schemas, int fieldId, String name) {
+        return schemas.stream()
+                .filter(schema -> schema.findField(fieldId) != null)
+                .anyMatch(schema -> {
+                    String path = schema.findColumnName(fieldId);
+                    String parentPath = path.substring(
+                            0, path.length() - schema.findField(fieldId).name().length());
+                    Types.NestedField namedField = name.isEmpty() ? null : schema.findField(parentPath + name);
+                    return namedField != null && namedField.fieldId() != fieldId;
+                });
     }
 
     /** Returns the index of the last of schemas in which fieldId has name, or -1. */

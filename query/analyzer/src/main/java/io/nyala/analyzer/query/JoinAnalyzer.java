@@ -6,11 +6,13 @@ import static io.nyala.analyzer.scope.Errors.createError;
 import io.nyala.analyzer.expression.DeferredPlanner;
 import io.nyala.analyzer.expression.ProjectionBuilder;
 import io.nyala.analyzer.scope.Clause;
+import io.nyala.analyzer.scope.DeferredExpression;
 import io.nyala.analyzer.scope.Errors;
 import io.nyala.analyzer.scope.FromItem;
 import io.nyala.analyzer.scope.Namespace;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.Placeholders;
+import io.nyala.analyzer.scope.PlanErrors;
 import io.nyala.analyzer.scope.PlanExpressions;
 import io.nyala.analyzer.scope.QueryPlan;
 import io.nyala.analyzer.scope.Scope;
@@ -24,6 +26,7 @@ import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Not;
 import io.nyala.function.expression.Expressions;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.parser.ast.TableReference;
 import io.nyala.parser.ast.TableReference.DerivedTable;
 import io.nyala.parser.ast.TableReference.FunctionTable;
@@ -43,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -242,7 +246,15 @@ public final class JoinAnalyzer {
             return !Collections.disjoint(columns, left.namespace().getColumns())
                     && !Collections.disjoint(columns, right.namespace().getColumns());
         };
-        for (Expression placeholder : listGuardedPlaceholders(scope, condition)) {
+        // FullJoinPlanner is slow, so a guard on both sides is ignored unless a subquery needs it.
+        boolean ignoresGuards = kind == JoinKind.FULL
+                && listGuardedPlaceholders(scope, condition, _ -> false).stream()
+                        .noneMatch(guarded -> usesBothSides.test(guarded) && needsGuard(scope, guarded));
+        Predicate<Expression> isIgnored = ignoresGuards ? usesBothSides : _ -> false;
+        if (ignoresGuards) {
+            condition = inlineGuards(scope, condition, usesBothSides);
+        }
+        for (Expression placeholder : listGuardedPlaceholders(scope, condition, isIgnored)) {
             Set<Column> columns = scope.state().getPlaceholders().getReferencedColumns(List.of(placeholder));
             boolean usesLeft = !Collections.disjoint(columns, left.namespace().getColumns());
             (usesLeft ? leftPlaceholders : rightPlaceholders).add(placeholder);
@@ -253,8 +265,8 @@ public final class JoinAnalyzer {
                 List<Expression> joinConjuncts = new ArrayList<>();
                 List<Expression> pairConjuncts = new ArrayList<>();
                 for (Expression conjunct : Expressions.splitConjuncts(condition)) {
-                    boolean needsPair =
-                            listGuardedPlaceholders(scope, conjunct).stream().anyMatch(usesBothSides);
+                    boolean needsPair = listGuardedPlaceholders(scope, conjunct, isIgnored).stream()
+                            .anyMatch(usesBothSides);
                     (needsPair ? pairConjuncts : joinConjuncts).add(conjunct);
                 }
                 return FullJoinPlanner.planJoin(
@@ -276,15 +288,57 @@ public final class JoinAnalyzer {
                 : new Join(kind, leftPlan, rightPlan, List.of(), condition, null);
     }
 
-    /** Returns the placeholders of expression, each within its outermost CASE or COALESCE. */
-    private static List<Expression> listGuardedPlaceholders(Scope scope, Expression expression) {
+    /** Whether expression has a subquery that can fail for some outer rows. An uncorrelated one runs once in any case. */
+    private static boolean needsGuard(Scope scope, Expression expression) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        return placeholders.listPending(List.of(expression)).stream()
+                .anyMatch(column -> placeholders.findPending(column) instanceof DeferredExpression.Subquery subquery
+                        && (FunctionRegistry.canFail(subquery.condition())
+                                || (PlanExpressions.hasOuterReferences(subquery.plan())
+                                        && (new PlanErrors(scope).canFailAnywhere(subquery.plan())
+                                                || (subquery.kind() == JoinKind.SINGLE
+                                                        && !PlanErrors.hasAtMostOneRow(subquery.plan()))))));
+    }
+
+    /**
+     * A volatile guard is a shared value only for the sake of its subqueries. If none of them needs it, and it uses both
+     * sides of a FULL JOIN, the join can evaluate it, provided that it has a single use.
+     */
+    private static Expression inlineGuards(Scope scope, Expression condition, Predicate<Expression> usesBothSides) {
+        Placeholders placeholders = scope.state().getPlaceholders();
+        for (Column column : listPlaceholders(scope, condition)) {
+            if (placeholders.findPending(column) instanceof DeferredExpression.SharedValue shared
+                    && usesBothSides.test(column)
+                    && countUses(condition, column) == 1) {
+                Expression inlined = Expressions.replaceColumns(condition, Map.of(column, shared.value()));
+                if (!placeholders.listPending(List.of(inlined)).contains(column)) {
+                    placeholders.removePending(shared);
+                    return inlineGuards(scope, inlined, usesBothSides);
+                }
+            }
+        }
+        return condition;
+    }
+
+    private static int countUses(Expression expression, Column column) {
+        return expression.equals(column)
+                ? 1
+                : expression.getChildren().stream()
+                        .mapToInt(child -> countUses(child, column))
+                        .sum();
+    }
+
+    /** Returns the placeholders of expression, each within its outermost CASE or COALESCE that isIgnored does not match. */
+    private static List<Expression> listGuardedPlaceholders(
+            Scope scope, Expression expression, Predicate<Expression> isIgnored) {
         if (listPlaceholders(scope, expression).isEmpty()) {
             return List.of();
         }
-        return expression instanceof Column || expression instanceof Expression.Case || expression instanceof Coalesce
+        boolean isGuard = expression instanceof Expression.Case || expression instanceof Coalesce;
+        return expression instanceof Column || (isGuard && !isIgnored.test(expression))
                 ? List.of(expression)
                 : expression.getChildren().stream()
-                        .flatMap(child -> listGuardedPlaceholders(scope, child).stream())
+                        .flatMap(child -> listGuardedPlaceholders(scope, child, isIgnored).stream())
                         .toList();
     }
 

@@ -16,6 +16,7 @@ import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
@@ -29,6 +30,7 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.history.AttemptProfile;
 import io.nyala.runtime.spool.ResultSpool;
+import io.nyala.storage.importing.ValueValidator;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -229,6 +231,22 @@ public final class Modification implements AutoCloseable {
                 : Spooling.IF_SMALL;
     }
 
+    /** A write validates text only if its own plan scans an external table, which that of spooled rows does not. */
+    private void validateExternalText(ResultSpool spool) {
+        if (PlanTraversal.findNodes(rows.root(), PlanNode.TableScan.class).stream()
+                .noneMatch(scan -> ScanTableIds.getTable(scope.getSnapshot(), scan.tableId())
+                        .isExternal())) {
+            return;
+        }
+        List<Expression.Column> columns = rows.listColumns();
+        spool.readBatches()
+                .forEachRemaining(batch -> rows.valuesByColumnId()
+                        .forEach((columnId, value) -> ValueValidator.validateEncoding(
+                                table.findColumn(columnId).orElseThrow().name(),
+                                value.type(),
+                                batch.getColumn(columns.indexOf(value)))));
+    }
+
     private FileChanges findChanges(boolean isProfiled) {
         searchResult =
                 context.getRunner().runPlan(searchPlan, context.getRunner().getRunOptions(true, isProfiled));
@@ -236,6 +254,7 @@ public final class Modification implements AutoCloseable {
         if (spooling == Spooling.NEVER) {
             return FileChanges.decodeBatches(spool::readBatches);
         } else if (spooling == Spooling.ALWAYS || spool.getRowCount() <= MAX_SPOOLED_ROW_COUNT) {
+            validateExternalText(spool);
             spooledRows = spool;
             rows = rows.withRoot(TableWrites.createScan(
                     "changed rows", rows.listColumns(), spool::readBatches, (double) spool.getRowCount()));

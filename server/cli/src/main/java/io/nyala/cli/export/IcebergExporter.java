@@ -65,8 +65,9 @@ final class IcebergExporter {
                 .entrySet()
                 .iterator()
                 .next();
-        assignKeys(name.getKey(), name.getValue());
-        List<String> expressions = chooseExpressions();
+        List<DataType> types = readTypes();
+        assignKeys(name.getKey(), name.getValue(), types);
+        List<String> expressions = chooseExpressions(types);
 
         // A file without rows carries the schema. The state is the table's id, and then the scales of its unconstrained
         // numerics.
@@ -160,7 +161,12 @@ final class IcebergExporter {
     }
 
     /** A file id names immutable rows, but a new or restored cluster issues it again. A partition whose files the role cannot see, as under a row policy, gets a new key each time. */
-    private void assignKeys(String schemaName, String tableName) throws SQLException {
+    private void assignKeys(String schemaName, String tableName, List<DataType> types) throws SQLException {
+        // A change of such a type changes the text of all rows, but neither their files nor the Iceberg schema.
+        String textTypes = types.stream()
+                .filter(type -> type.isNested() && isExportedAsText(type))
+                .map(DataType::formatDeclaration)
+                .collect(Collectors.joining());
         Map<String, String> digestsByPartition =
                 queryMap("""
                 SELECT partition, md5(string_agg(concat_ws(' ', file_id, size_bytes, row_count, checksum), ',' ORDER BY file_id))
@@ -170,6 +176,7 @@ final class IcebergExporter {
             String digest = digestsByPartition.get(
                     partition.stream().map(this::formatListedValue).collect(Collectors.joining("/")));
             String identity = digest
+                    + textTypes
                     + partition.stream().map(PartitionPath::formatAssignment).collect(Collectors.joining("/"));
             unwrittenPartitionsByKey.put(
                     (digest == null
@@ -190,18 +197,25 @@ final class IcebergExporter {
     }
 
     /** Iceberg has no intervals and no time 24:00, and Spark refuses a whole table that has a time column. */
-    private List<String> chooseExpressions() throws IOException, SQLException {
-        List<String> names =
-                table.columnNames().stream().map(SqlQuoting::quoteIdentifier).toList();
+    private static boolean isExportedAsText(DataType type) {
+        return type.containsKind(kind -> kind == TypeKind.INTERVAL || kind == TypeKind.TIME);
+    }
+
+    private List<DataType> readTypes() throws IOException, SQLException {
         Path path = writer.createPath("types");
-        new ExportedFiles(connection).addFile(path, table.formatQuery(names.stream(), List.of()) + " LIMIT 0");
-        List<DataType> types = ExportedParquet.readTypes(path);
-        return IntStream.range(0, names.size())
-                .mapToObj(index -> (types.get(index)
-                                        .containsKind(kind -> kind == TypeKind.INTERVAL || kind == TypeKind.TIME)
-                                ? "%1$s::text AS %1$s"
-                                : "%s")
-                        .formatted(names.get(index)))
+        new ExportedFiles(connection)
+                .addFile(
+                        path,
+                        table.formatQuery(table.columnNames().stream().map(SqlQuoting::quoteIdentifier), List.of())
+                                + " LIMIT 0");
+        return ExportedParquet.readTypes(path);
+    }
+
+    private List<String> chooseExpressions(List<DataType> types) {
+        return IntStream.range(0, types.size())
+                .mapToObj(index -> (isExportedAsText(types.get(index)) ? "%1$s::text AS %1$s" : "%s")
+                        .formatted(
+                                SqlQuoting.quoteIdentifier(table.columnNames().get(index))))
                 .toList();
     }
 

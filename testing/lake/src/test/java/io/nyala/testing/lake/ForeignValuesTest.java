@@ -155,6 +155,12 @@ class ForeignValuesTest extends LakeTestBase {
         execute("""
                 CREATE TABLE t AS SELECT regexp_replace(note, '\\x00', '', 'g') AS note, name::char(2), NULL::text AS missing,
                     convert_to(name, 'UTF8') || '\\x00' AS bytes, to_json(name), CASE WHEN name = '' THEN parts END AS parts FROM e""");
+        assertFails("UPDATE t SET note = e.note FROM e", "22021");
+        assertFails("MERGE INTO t USING e ON false WHEN NOT MATCHED THEN INSERT (note) VALUES (e.note)", "22021");
+        execute("CREATE TABLE keyed (id int PRIMARY KEY, note text); INSERT INTO keyed VALUES (1, 'a')");
+        assertFails("INSERT INTO keyed SELECT 2, note FROM e ON CONFLICT DO NOTHING", "22021");
+        execute("DELETE FROM keyed USING e WHERE e.note > keyed.note RETURNING e.note");
+        execute("UPDATE t SET note = e.name FROM e WHERE e.note > ''");
         assertThat(queryRows("SELECT note FROM t")).containsExactly("é");
     }
 

@@ -96,6 +96,10 @@ class IcebergEntriesTest extends IcebergTestBase {
         addFile(table, writeParquet(directory.resolve("b.parquet"), "SELECT 2 AS id, 'new' AS code"));
         execute(formatCreate("t"));
         assertThat(queryRows("SELECT code FROM t ORDER BY id")).containsExactly("kept", "new");
+
+        table.updateSchema().renameColumn("code", "fixed_code").commit();
+        execute("DROP TABLE t; " + formatCreate("t"));
+        assertThat(queryRows("SELECT fixed_code FROM t ORDER BY id")).containsExactly("kept", "new");
     }
 
     @Test

@@ -195,6 +195,16 @@ class IcebergExportTest extends LakeTestBase {
     }
 
     /** Makes a version look like one of release 0.5. */
+    @Test
+    void structThatIsExportedAsTextIsWrittenAgainAfterAChangeOfItsType() throws Exception {
+        execute("CREATE TABLE t (stop struct(dock int, wait interval)); INSERT INTO t VALUES (ROW(1, '1 hour'))");
+        assertExportMatches("1 of its 1");
+        execute("ALTER TABLE t RENAME stop TO last_stop");
+        assertExportMatches("0 of its 1");
+        execute("ALTER TABLE t ALTER last_stop TYPE struct(dock int, wait interval, note text)");
+        assertExportMatches("1 of its 1");
+    }
+
     private void removeSource(String version) throws IOException {
         Path path = directory.resolve("metadata/" + version + ".metadata.json");
         Files.writeString(path, Files.readString(path).replace("nyala.source", "other"));
