@@ -6,6 +6,6 @@
 
 **Cause.** Every subquery under a guard on both sides took the plan that numbers and sorts the pairs.
 
-**Fix.** Only a correlated subquery that can fail does, or an `IN` whose operand can. Any other is computed on its side, as before.
+**Fix.** Only a correlated subquery that can fail does, or an `IN` or a shared volatile value whose operand can. The tester found that the first version missed the last, which `guards.slt` now has. Any other is computed on its side, as before.
 
 **Test.** `DecorrelationTest.numbersTheRowsOfAFullJoinOnlyForAGuardedSubqueryThatCanFail`, which failed before.

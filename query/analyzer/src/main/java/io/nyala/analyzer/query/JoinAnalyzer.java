@@ -249,7 +249,7 @@ public final class JoinAnalyzer {
         // FullJoinPlanner is slow, so a guard on both sides is ignored unless a subquery needs it.
         boolean ignoresGuards = kind == JoinKind.FULL
                 && listGuardedPlaceholders(scope, condition, _ -> false).stream()
-                        .noneMatch(guarded -> usesBothSides.test(guarded) && needsGuard(scope, guarded));
+                        .noneMatch(guarded -> usesBothSides.test(guarded) && needsGuard(scope, guarded, usesBothSides));
         Predicate<Expression> isIgnored = ignoresGuards ? usesBothSides : _ -> false;
         if (ignoresGuards) {
             condition = inlineGuards(scope, condition, usesBothSides);
@@ -288,16 +288,25 @@ public final class JoinAnalyzer {
                 : new Join(kind, leftPlan, rightPlan, List.of(), condition, null);
     }
 
-    /** Whether expression has a subquery that can fail for some outer rows. An uncorrelated one runs once in any case. */
-    private static boolean needsGuard(Scope scope, Expression expression) {
+    /** Whether expression has a computation that can fail for some rows of the side on which it would be evaluated. */
+    private static boolean needsGuard(Scope scope, Expression expression, Predicate<Expression> usesBothSides) {
         Placeholders placeholders = scope.state().getPlaceholders();
         return placeholders.listPending(List.of(expression)).stream()
-                .anyMatch(column -> placeholders.findPending(column) instanceof DeferredExpression.Subquery subquery
-                        && (FunctionRegistry.canFail(subquery.condition())
-                                || (PlanExpressions.hasOuterReferences(subquery.plan())
-                                        && (new PlanErrors(scope).canFailAnywhere(subquery.plan())
-                                                || (subquery.kind() == JoinKind.SINGLE
-                                                        && !PlanErrors.hasAtMostOneRow(subquery.plan()))))));
+                .anyMatch(column -> switch (placeholders.findPending(column)) {
+                    case DeferredExpression.Subquery subquery -> canFailOnRow(scope, subquery);
+                    case DeferredExpression.SharedValue shared ->
+                        !usesBothSides.test(column) && FunctionRegistry.canFail(shared.value());
+                    case null, default -> false;
+                });
+    }
+
+    /** An uncorrelated subquery runs once in any case. */
+    private static boolean canFailOnRow(Scope scope, DeferredExpression.Subquery subquery) {
+        PlanNode plan = subquery.plan();
+        boolean mayReturnExtraRows = subquery.kind() == JoinKind.SINGLE && !PlanErrors.hasAtMostOneRow(plan);
+        return FunctionRegistry.canFail(subquery.condition())
+                || (PlanExpressions.hasOuterReferences(plan)
+                        && (mayReturnExtraRows || new PlanErrors(scope).canFailAnywhere(plan)));
     }
 
     /**
