@@ -64,7 +64,8 @@ public final class ViewPrinter {
             List<String> names =
                     view.getColumns().stream().map(column -> column.name()).toList();
             String source = " FROM (" + query + ") AS " + ViewTextEditor.formatAlias(view.getName(), names);
-            if (plan.outputs().size() > names.size()) {
+            // The query of a rollup declares no columns.
+            if (!names.isEmpty() && plan.outputs().size() > names.size()) {
                 // A view of release 0.3 expands the current fields of another view's row, and returns only its own
                 // columns.
                 return names.stream()
