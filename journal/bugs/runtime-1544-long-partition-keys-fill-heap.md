@@ -12,4 +12,4 @@
 
 **Not charged.** The up to 16 partners of a file in a rollup of two tables, and the column mappings in a start message.
 
-**Test.** `SessionHeapTest.fileListsAreChargedForTheCopiesOfTheirPartitionValues` and `PackedSourcesTest`. Neither ran without the fix. The original script exits with 0: at a load average of 467, 491 queries succeeded and 9 reached their timeout of 40 s.
+**Test.** `SessionHeapTest.fileListsAreChargedForTheCopiesOfTheirPartitionValues` and `PackedSourcesTest`. The first failed with the new charge set to 0, and the second never ran without the fix. The original script exits with 0: at a load average of 467, 491 queries succeeded and 9 reached their timeout of 40 s.
