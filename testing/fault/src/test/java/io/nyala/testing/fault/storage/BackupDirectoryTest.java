@@ -375,6 +375,7 @@ class BackupDirectoryTest {
 
     @Test
     void repeatedRestoreReplacesThePinOfAnInterruptedOne() throws Exception {
+        source.query(CREATE_TABLE);
         backups.createBackup(source).checkSuccess();
         Path dataDirectory = root.resolve("replica");
         for (int attempt = 0; attempt < 2; attempt++) {
