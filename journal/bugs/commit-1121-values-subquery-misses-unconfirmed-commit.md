@@ -6,8 +6,8 @@
 
 **Cause.** The write barrier was not renewed for any `INSERT` of a `VALUES` list, since a buffered one reads nothing. One with a subquery, `WITH` or `OVERWRITE` is not buffered.
 
-**Fix.** `InsertCommand` renews an expired barrier, and takes a new snapshot, wherever it does not buffer the rows. The syntax tree has no traversal, so the decision follows the analysis.
+**Fix.** `InsertCommand` renews an expired barrier, and takes a new snapshot, wherever it does not buffer the rows. The syntax tree has no traversal, so the decision follows the analysis. Since [commit-1426](commit-1426-buffered-insert-skips-barrier.md) every `INSERT` renews it before the analysis.
 
-**Test.** `SessionVisibilityTest.onlyABufferedInsertOmitsTheRenewalOfTheBarrier`; its three unbuffered cases failed before the fix.
+**Test.** `SessionVisibilityTest.insertOfValuesRenewsAnExpiredBarrier`; its three unbuffered cases failed before the fix.
 
 **Cost.** For such a statement, one round trip to the catalog and a second analysis, at most once a second.

@@ -6,4 +6,6 @@
 
 **Cause.** A statement whose file has left the table withdraws its request, and its next execution makes a new one.
 
-**Fix.** None was attempted. The position would have to outlast the withdrawal, while the statement plans on a new snapshot. The manual now describes the order. It has no test.
+**Fix.** None was attempted. The position would have to outlast the withdrawal, while the statement plans on a new snapshot. A request that stays queued during the new execution would block others for that long.
+
+**Test.** `ConcurrentModificationTest.aWaiterKeepsItsPositionAfterAnotherOfItsFilesHasChanged` is expected to fail, and did. It may pass on an overloaded machine, where the second waiter can queue after the restart.

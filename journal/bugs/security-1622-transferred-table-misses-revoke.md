@@ -8,7 +8,8 @@
 
 **Fix.** It also has every relation of the schema with a grant, since the metadata does not record who created one.
 
-**What stays.** With `GRANT` in place of `REVOKE`, a transferred table without any grant lacks the new privilege.
+**What stays.** With `GRANT` in place of `REVOKE`, a transferred table without any grant lacks the new privilege. A key with all relations of the schema would detect that, but would also fail the transaction beside every table that another role creates, which is no conflict. An exact key needs the creator of each relation in the metadata. Neither was built.
+`DefinitionConflictTest.transferredTableCannotMissBothAGrantOnAllTablesAndNewDefaultPrivileges` is expected to fail, and did.
 
 **Test.** One case of `DefinitionConflictTest.newRelationCannotMissBothAGrantOnAllTablesAndNewDefaultPrivileges`, which was written with the fix. The tester's script showed the bug.
 

@@ -11,7 +11,6 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.parser.ast.Statement;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.runtime.setting.Setting;
 import java.util.Objects;
@@ -85,13 +84,6 @@ public final class StatementScopes {
         session.getTransaction().recordSnapshot(fencedSnapshot, session.getStatementMicros());
         statement.updateInfo(info -> info.setFenceNanos(fenceNanos).setMetadataVersion(version));
         return outcome.get();
-    }
-
-    /** Call before an INSERT that is not buffered is planned. Only the analysis shows whether a VALUES list reads tables. */
-    public void renewWriteBarrier(Statement.Insert insert) {
-        if (session.getFence().getWriteBarrier().renewIfExpired(session, insert)) {
-            scope = null;
-        }
     }
 
     /** Makes the next planFenced take a new snapshot. Throws under REPEATABLE READ, which has only one. */

@@ -11,7 +11,6 @@ import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.QualifiedName;
-import io.nyala.parser.ast.Query;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -51,8 +50,7 @@ final class WriteBarrier {
         }
         SessionSettings settings = session.getSettings();
         ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
-        if ((isPassed && (!isExpired(transaction) || mayBeBuffered(parsed)))
-                || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+        if ((isPassed && !isExpired(transaction)) || settings.isEnabled(Setting.TRANSACTION_READ_ONLY)) {
             return;
         }
         boolean pinsSnapshot = transaction.getPinnedSnapshot() == null
@@ -62,19 +60,6 @@ final class WriteBarrier {
         } else if (pinsSnapshot) {
             overdueVersion = session.getServices().metadata().waitForOverdueCommits(BACKGROUND_TIMEOUT);
         }
-    }
-
-    /** Returns whether the barrier was passed again, so that insert needs a new snapshot. */
-    boolean renewIfExpired(Session session, Statement.Insert insert) {
-        Transaction transaction = session.getTransaction();
-        boolean needsRenewal = lastTransaction.refersTo(transaction)
-                && isPassed
-                && isExpired(transaction)
-                && isPermanentWrite(insert, session);
-        if (needsRenewal) {
-            passBarrier(session);
-        }
-        return needsRenewal;
     }
 
     private void passBarrier(Session session) {
@@ -101,13 +86,6 @@ final class WriteBarrier {
     /** A pinned snapshot cannot advance. */
     private boolean isExpired(Transaction transaction) {
         return System.nanoTime() - passedNanos >= VALIDITY.toNanos() && transaction.getPinnedSnapshot() == null;
-    }
-
-    /** A buffered INSERT reads nothing, and needs no catalog before its commit. One that is not buffered calls renewIfExpired. */
-    private static boolean mayBeBuffered(@Nullable ParsedStatement parsed) {
-        return parsed != null
-                && parsed.statement() instanceof Statement.Insert insert
-                && insert.source().body() instanceof Query.ValuesList;
     }
 
     /** CALL must work while witnesses are lost, and the statement that EXECUTE names passes the barrier itself. */

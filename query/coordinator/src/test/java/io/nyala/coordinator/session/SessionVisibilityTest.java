@@ -185,13 +185,14 @@ class SessionVisibilityTest {
 
     /** The fake services cannot run a query, so the statements fail after they have taken their snapshot. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            INSERT INTO t VALUES (1) | 2
-            INSERT INTO t VALUES ((SELECT count(*) FROM t)) | 7
-            INSERT INTO t WITH c AS (TABLE t) VALUES ((TABLE c)) | 7
-            INSERT OVERWRITE t VALUES (1) | 7
-            """)
-    void onlyABufferedInsertOmitsTheRenewalOfTheBarrier(String sql, long expectedVersion) throws InterruptedException {
+    @ValueSource(
+            strings = {
+                "INSERT INTO t VALUES (1)",
+                "INSERT INTO t VALUES ((SELECT count(*) FROM t))",
+                "INSERT INTO t WITH c AS (TABLE t) VALUES ((TABLE c))",
+                "INSERT OVERWRITE t VALUES (1)"
+            })
+    void insertOfValuesRenewsAnExpiredBarrier(String sql) throws InterruptedException {
         localSnapshot = createSnapshot(2, CREATE_TABLE);
         fenceResult = CompletableFuture.completedFuture(localSnapshot);
         runScript("BEGIN; DROP TABLE IF EXISTS u");
@@ -200,7 +201,7 @@ class SessionVisibilityTest {
 
         Throwable error = catchThrowable(() -> runScript(sql));
 
-        assertThat(requestedVersions).as("after %s", error).last().isEqualTo(expectedVersion);
+        assertThat(requestedVersions).as("after %s", error).last().isEqualTo(7L);
     }
 
     /** Under REPEATABLE READ the description takes the snapshot on which the write later runs. */

@@ -4,6 +4,7 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.testing.harness.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -162,6 +163,18 @@ class ConcurrentModificationTest extends ClientTestBase {
 
     @Test
     void aWaiterKeepsItsPositionAfterTheDefaultReservationHasExpired() throws Exception {
+        checkOrderOfWaiters("SELECT 1");
+    }
+
+    /** The second waiter may enter the queue only after the first has started again. */
+    @Test
+    @KnownBug(id = "commit-1624", failure = "the result of the two waiters", isIntermittent = true)
+    void aWaiterKeepsItsPositionAfterAnotherOfItsFilesHasChanged() throws Exception {
+        checkOrderOfWaiters("UPDATE t SET n = 5 WHERE id = 3");
+    }
+
+    /** @param concurrentSql runs after the reservation of the first waiter has expired */
+    private void checkOrderOfWaiters(String concurrentSql) throws Exception {
         execute("INSERT INTO t SELECT -i, 0, -i FROM generate_series(1, %d) i".formatted(PROBED_FILE_COUNT));
         execute("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
         try (Connection prober = openConnection(2, Map.of());
@@ -170,11 +183,14 @@ class ConcurrentModificationTest extends ClientTestBase {
             Future<List<String>> first = startQueued("UPDATE t SET n = n + 10", prober);
             Future<List<String>> second = startBlocked(later, "UPDATE t SET n = n * 2 WHERE id = 1");
             waitUntil("the reservation has expired", () -> !isFreeFileReserved(prober));
+            query(prober, "RESET lock_timeout; " + concurrentSql);
             execute("ROLLBACK");
             first.get();
             second.get();
         }
-        assertThat(query("SELECT n FROM t WHERE id = 1")).containsExactly("20");
+        assertThat(query("SELECT n FROM t WHERE id = 1"))
+                .as("the result of the two waiters")
+                .containsExactly("20");
     }
 
     @Test

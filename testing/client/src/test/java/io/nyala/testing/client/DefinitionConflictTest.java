@@ -4,6 +4,7 @@ import static io.nyala.testing.client.WireClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
+import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -64,6 +65,26 @@ class DefinitionConflictTest extends ClientTestBase {
         } else {
             execute("COMMIT");
         }
+    }
+
+    @Test
+    @KnownBug(id = "security-1622", failure = "the privilege on the transferred table")
+    void transferredTableCannotMissBothAGrantOnAllTablesAndNewDefaultPrivileges() throws SQLException {
+        execute("CREATE ROLE @_reader; CREATE ROLE @_owner".replace("@", schemaName));
+        execute("BEGIN", """
+                GRANT SELECT ON ALL TABLES IN SCHEMA @ TO @_reader;
+                ALTER DEFAULT PRIVILEGES IN SCHEMA @ GRANT SELECT ON TABLES TO @_reader""".replace("@", schemaName));
+        query(other, "CREATE TABLE late (id int); ALTER TABLE late OWNER TO " + schemaName + "_owner");
+        try {
+            execute("COMMIT");
+        } catch (SQLException e) {
+            assertThat(e.getSQLState()).isEqualTo("40001");
+            return;
+        }
+
+        assertThat(query("SELECT has_table_privilege('" + schemaName + "_reader', 'late', 'SELECT')"))
+                .as("the privilege on the transferred table")
+                .containsExactly("t");
     }
 
     @Test

@@ -62,7 +62,6 @@ public final class InsertCommand implements Explainable {
                 return bufferRows(context, analyzed.table(), values, null);
             }
         }
-        context.getScopes().renewWriteBarrier(insert);
         return createResult(context, runWrite(context, false).files().getRowCount());
     }
 

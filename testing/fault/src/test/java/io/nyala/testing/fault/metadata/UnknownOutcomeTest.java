@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,13 +31,17 @@ class UnknownOutcomeTest {
     void laterWritesSeeTheCommitThatPrecedesThemInTheLog(@TempDir Path directory) throws Exception {
         try (LocalCluster cluster = LocalCluster.start(directory, 2, 1);
                 Connection connection = cluster.openConnection(0);
-                Connection earlierTransaction = cluster.openConnection(0)) {
+                Connection earlierTransaction = cluster.openConnection(0);
+                Connection earlierWriter = cluster.openConnection(0)) {
             LocalCluster.executeSql(
                     connection, "CREATE TABLE loads (id int); CREATE TEMP VIEW scratch AS SELECT 1 AS id");
             LocalCluster.executeSql(connection, "CREATE SCHEMA tenant; CREATE TABLE events (id int)");
             LocalCluster.executeSql(connection, "BEGIN; INSERT INTO loads SELECT 1; CREATE TABLE staging (id int)");
             LocalCluster.executeSql(connection, "CREATE TABLE tenant.events (id int)");
             LocalCluster.executeSql(earlierTransaction, BEGIN_REPEATABLE_READ + "; SELECT 1");
+            LocalCluster.executeSql(
+                    earlierWriter, "SET search_path = tenant, public; CREATE TABLE public.batches (id int)");
+            LocalCluster.executeSql(earlierWriter, "BEGIN; INSERT INTO batches VALUES (1)");
             cluster.freezeNodes("worker-2");
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "COMMIT"))
                     .hasFieldOrPropertyWithValue("SQLState", "40003");
@@ -46,19 +51,21 @@ class UnknownOutcomeTest {
             List<FutureTask<?>> writes = List.of(
                     startWrite(cluster, "DELETE FROM loads"),
                     startWrite(cluster, "DROP TABLE IF EXISTS staging"),
-                    startWrite(cluster, "COPY events FROM STDIN"));
+                    startWrite(cluster, "COPY events FROM STDIN"),
+                    startRetrying("the buffered INSERT", () -> tryBufferedInsert(earlierWriter)));
             Thread.sleep(SNAPSHOT_DELAY);
             cluster.resumeNodes("worker-2");
             for (FutureTask<?> write : writes) {
                 write.get();
             }
+            LocalCluster.executeSql(earlierWriter, "COMMIT");
 
             assertThat(cluster.executeSql(0, "SELECT count(*), to_regclass('staging') IS NULL FROM loads"))
                     .containsExactly(List.of("0", "t"));
             assertThat(cluster.executeSql(
                             0, "SELECT (SELECT count(*) FROM tenant.events), count(*) FROM public.events"))
                     .as("the row counts of the table that search_path finds, and of the one that it shadows")
-                    .containsExactly(List.of("1", "0"));
+                    .containsExactly(List.of("2", "0"));
             assertThatThrownBy(() -> LocalCluster.executeSql(connection, "DELETE FROM loads"))
                     .as("a write on a snapshot from after the 40003 that lacks the commit")
                     .hasFieldOrPropertyWithValue("SQLState", "40001");
@@ -66,12 +73,26 @@ class UnknownOutcomeTest {
         }
     }
 
-    /** Repeats sql until it is acknowledged. */
     private static FutureTask<?> startWrite(LocalCluster cluster, String sql) {
-        FutureTask<?> write =
-                new FutureTask<>(() -> Await.waitUntil(sql + " succeeds", () -> tryWrite(cluster, sql)), null);
+        return startRetrying(sql, () -> tryWrite(cluster, sql));
+    }
+
+    /** Repeats attempt until it is acknowledged. */
+    private static FutureTask<?> startRetrying(String description, Callable<Boolean> attempt) {
+        FutureTask<?> write = new FutureTask<>(() -> Await.waitUntil(description + " succeeds", attempt), null);
         Thread.startVirtualThread(write);
         return write;
+    }
+
+    /** The first call continues the open transaction of connection. After an error, the next call begins a new one. */
+    private static boolean tryBufferedInsert(Connection connection) throws SQLException {
+        try {
+            LocalCluster.executeSql(connection, "INSERT INTO events VALUES (2)");
+            return true;
+        } catch (SQLException e) {
+            LocalCluster.executeSql(connection, "ROLLBACK; BEGIN");
+            throw e;
+        }
     }
 
     private static boolean tryWrite(LocalCluster cluster, String sql) throws SQLException, IOException {
