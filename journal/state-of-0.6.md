@@ -18,7 +18,7 @@ So each further fix needs such a tester. Old bugs still turn up too: commit-1142
 | catalog-32, commit-52, commit-716 | A recorded reason why no fix exists |
 | catalog-20, load-49 | A recorded argument. Four fixes of catalog-20 gave stale reads; none of load-49 was built |
 | runtime-702, runtime-900, runtime-33, operations-709, load-43 | Partly fixed. What is left: several silences in one statement; `max_query_attempts = 1`; computed values; writes; rare kinds of view |
-| runtime-717, runtime-18 | No fix built |
+| commit-1624, the `GRANT` case of security-1622, runtime-717, runtime-18 | No fix built |
 | operations-708, runtime-718 | Never reproduced, and so without a test or an entry in the known issues |
 
 ## Decisions to review
@@ -50,7 +50,7 @@ The pages on [access](leads-of-access-0.6.md), [answers and files](leads-of-answ
 
 | Area | Leads |
 |---|---|
-| Commits | A buffered `INSERT` after an earlier write of its transaction does not renew the write barrier, so by the code it can use a definition that an unconfirmed commit has changed; that was not run. Balancing and automatic rollups pause while their owner is cut off from the catalog. The [earlier leads](commit-leads-without-a-defect.md) are settled or fixed |
+| Commits | Balancing and automatic rollups pause while their owner is cut off from the catalog. The [earlier leads](commit-leads-without-a-defect.md) are settled or fixed |
 | Memory | The plan of an unexecuted unnamed portal, and `InsertBuffer.uncheckedRows`, are undercharged. Cache hits skip admission. Statements at the limits through `pg_dump`. A refresh of 1,280 large footers takes 333 s |
 | Access | A mixed cluster lost five denials of two removed workers, one of which ran 0.5. A plan may depend on distinct counts of hidden rows. An upsert can fail with 22012 instead of 42501 |
 | Not tried | catalog-39 with three replicas and real partitions; a catalog replica at a new address; power loss during a backup; a certificate that expires while its node runs; containers; dbt; Iceberg REST catalogs |
