@@ -25,6 +25,13 @@ public final class Batches {
     /** The output of a step that gave no rows. */
     public static final Batch EMPTY = new Batch(new Vector[0], 0);
 
+    private static final long TARGET_BATCH_VALUE_COUNT = 256 << 10;
+
+    /** A batch may have up to MAX_BATCH_VALUE_COUNT values to reach this many rows. */
+    private static final long MIN_BATCH_ROW_COUNT = 64;
+
+    private static final long MAX_BATCH_VALUE_COUNT = 4 << 20;
+
     private static final int MAX_SHARED_DICTIONARY_SIZE = 16 * 1024;
     private static final int MAX_SHARED_DICTIONARY_BYTES = 1 << 20;
 
@@ -34,6 +41,12 @@ public final class Batches {
     private static final int MAX_RETAINED_BYTES_PER_OWNED_BYTE = 8;
 
     private Batches() {}
+
+    /** Returns the row count that bounds the values of a batch whose columns have leafCount leaves in total. */
+    public static int chooseMaxRowCount(long leafCount) {
+        long valueCount = Math.clamp(MIN_BATCH_ROW_COUNT * leafCount, TARGET_BATCH_VALUE_COUNT, MAX_BATCH_VALUE_COUNT);
+        return (int) Long.highestOneBit(Math.max(1, valueCount / Math.max(1, leafCount)));
+    }
 
     public static Vector[] selectColumns(Batch batch, int[] columnIndexes) {
         Vector[] columns = new Vector[columnIndexes.length];

@@ -176,10 +176,12 @@ final class StreamingCompiler {
         }
         EvaluationContext context = compiler.environment.evaluationContext();
         NodeStatistics filterStatistics = filter == null || filter == node ? null : compiler.getStatistics(filter);
+        int maxRowCount = ProjectOperator.chooseMaxRowCount(expressions);
         Supplier<Operator> factory = () -> new ProjectOperator(
                 filter == null ? null : ExpressionCompiler.compileFilter(filter.condition(), input.columns(), context),
                 filterStatistics,
-                ExpressionCompiler.compileProjection(expressions, input.columns(), context));
+                ExpressionCompiler.compileProjection(expressions, input.columns(), context),
+                maxRowCount);
         return input.addOperator(factory, compiler.getStatistics(node), outputs);
     }
 }

@@ -8,8 +8,10 @@ import io.nyala.execution.pipeline.NodeStatistics;
 import io.nyala.execution.pipeline.Operator;
 import io.nyala.function.Projection;
 import io.nyala.function.RowFilter;
+import io.nyala.function.expression.Expression;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,14 +27,34 @@ public final class ProjectOperator implements Operator {
     private int[] selectedRows = new int[0];
     private Batch input = Batches.EMPTY;
     private int nextRow;
-    private int maxRowCount = Integer.MAX_VALUE;
+    private int maxRowCount;
 
-    /** @param filterStatistics receives the row count of filter, if that is a plan node of its own */
+    /**
+     * @param filterStatistics receives the row count of filter, if that is a plan node of its own
+     * @param maxRowCount the input rows per output batch, from chooseMaxRowCount
+     */
     public ProjectOperator(
-            @Nullable RowFilter filter, @Nullable NodeStatistics filterStatistics, Projection projection) {
+            @Nullable RowFilter filter,
+            @Nullable NodeStatistics filterStatistics,
+            Projection projection,
+            int maxRowCount) {
         this.filter = filter;
         this.filterStatistics = filterStatistics;
         this.projection = projection;
+        this.maxRowCount = maxRowCount;
+    }
+
+    /**
+     * Bounds the values that expressions compute for one batch. Columns and literals add none. There is no bound if a
+     * batch of TARGET_ROW_COUNT rows is within it.
+     */
+    public static int chooseMaxRowCount(List<? extends Expression> expressions) {
+        int rowCount = Batches.chooseMaxRowCount(expressions.stream()
+                .filter(expression ->
+                        !(expression instanceof Expression.Column || expression instanceof Expression.Literal))
+                .mapToLong(expression -> expression.type().countLeaves())
+                .sum());
+        return rowCount < Batch.TARGET_ROW_COUNT ? rowCount : Integer.MAX_VALUE;
     }
 
     @Override

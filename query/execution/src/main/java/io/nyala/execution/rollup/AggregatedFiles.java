@@ -57,7 +57,8 @@ final class AggregatedFiles implements SourceFactory {
                 null,
                 null,
                 ExpressionCompiler.compileProjection(
-                        inputs, project.input().getOutputColumns(), context.evaluationContext()));
+                        inputs, project.input().getOutputColumns(), context.evaluationContext()),
+                ProjectOperator.chooseMaxRowCount(inputs));
         Source groups = new GroupSource(
                 Sources.applyOperator(rows.createSource(), projection),
                 new PartialAggregateOperator(layout, context, null));

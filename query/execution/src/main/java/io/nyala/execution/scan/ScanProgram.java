@@ -1,5 +1,6 @@
 package io.nyala.execution.scan;
 
+import io.nyala.execution.batch.Batches;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.expression.Expression;
@@ -23,13 +24,6 @@ import java.util.Set;
 
 /** A scan's columns and its filter, split into predicates on partition values and on rows. Immutable. */
 final class ScanProgram {
-    private static final long TARGET_BATCH_VALUE_COUNT = 256 << 10;
-
-    /** A batch may have up to MAX_BATCH_VALUE_COUNT values to reach this many rows. */
-    private static final long MIN_BATCH_ROW_COUNT = 64;
-
-    private static final long MAX_BATCH_VALUE_COUNT = 4 << 20;
-
     final List<ScanColumn> scanColumns;
     final List<Column> columns;
     final int[] outputIndexes;
@@ -56,7 +50,7 @@ final class ScanProgram {
             leafCount += column.type().countLeaves();
         }
         readerBytes = byteCount;
-        maxBatchRowCount = chooseBatchRowCount(Math.max(1, leafCount));
+        maxBatchRowCount = Batches.chooseMaxRowCount(leafCount);
         Map<Set<Column>, List<Expression>> reorderableByColumns = new LinkedHashMap<>();
         List<Expression> orderedConjuncts = new ArrayList<>();
         for (Expression conjunct : Expressions.splitConjuncts(scan.filter())) {
@@ -73,11 +67,6 @@ final class ScanProgram {
         orderedConjuncts.forEach(conjunct -> addCondition(conjunct, false));
         // An expression may fail for a row that the scan's own filter rejects.
         filters.stream().filter(filter -> !(filter.value() instanceof Column)).forEach(this::addRuntimeFilter);
-    }
-
-    private static int chooseBatchRowCount(long leafCount) {
-        long valueCount = Math.clamp(MIN_BATCH_ROW_COUNT * leafCount, TARGET_BATCH_VALUE_COUNT, MAX_BATCH_VALUE_COUNT);
-        return (int) Long.highestOneBit(Math.max(1, valueCount / leafCount));
     }
 
     boolean isPartitionKey(int columnIndex) {

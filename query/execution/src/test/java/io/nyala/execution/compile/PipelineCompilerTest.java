@@ -24,6 +24,7 @@ import io.nyala.plan.VirtualTable;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The plan nodes whose behaviour lies in how pipelines are connected. */
@@ -87,6 +89,37 @@ class PipelineCompilerTest {
         }
         TestRows.assertSameSequence(
                 engine.runPlan(new PlanNode.Unnest(input, calls, engine.createColumn(DataType.BIGINT))), expectedRows);
+    }
+
+    /** The input is one batch of 5,000 rows, and the filter removes the first 600. */
+    @ParameterizedTest
+    @CsvSource({"64, 0, 1", "1, 500, 1", "65, 0, 3", "500, 0, 9"})
+    void projectionBoundsTheComputedValuesOfABatch(int computedCount, int forwardedCount, int expectedBatchCount) {
+        PlanNode scan = createVirtualScan(Stream.of(Batch.fromRows(
+                List.of(DataType.BIGINT),
+                LongStream.range(0, 5000).mapToObj(value -> createRow(value)).toList())));
+        Column input = scan.getOutputColumns().getFirst();
+        List<Expression> expressions = new ArrayList<>(Collections.nCopies(forwardedCount, input));
+        for (int addend = 1; addend <= computedCount; addend++) {
+            expressions.add(FunctionRegistry.resolveOperator("+", List.of(input, createLiteral(addend))));
+        }
+        List<DataType> types = Collections.nCopies(expressions.size(), DataType.BIGINT);
+        PlanNode filter =
+                new PlanNode.Filter(scan, FunctionRegistry.resolveOperator(">=", List.of(input, createLiteral(600))));
+        CollectingSink sink = new CollectingSink(1);
+
+        engine.startPlan(
+                        new PlanNode.Project(
+                                filter, types.stream().map(engine::createColumn).toList(), expressions),
+                        sink)
+                .getCompletionFuture()
+                .join();
+
+        assertThat(sink.getBatchCount(0)).isEqualTo(expectedBatchCount);
+        assertThat(sink.getRows(0, types).stream().map(List::getLast).toList())
+                .isEqualTo(LongStream.range(600 + computedCount, 5000 + computedCount)
+                        .boxed()
+                        .toList());
     }
 
     @Test
