@@ -8,7 +8,6 @@
 
 **Fix.** `Modification` validates the assigned values of those rows.
 
-**Cost.** One more pass over that spool. The same tester reported as lake-1604 that a larger change which reads an external table validates all rows of the files that it rewrites,
-and so fails for a zero byte that 0.5 stored in an unchanged row. That stays: such a value has to be corrected anyway, and the changelog says how.
+**Cost.** One more pass over that spool. [lake-1604](lake-1604-kept-zero-byte-fails-large-change.md) covers larger changes.
 
 **Test.** `ForeignValuesTest.textWithAZeroByteIsReadButNotStored`, whose `UPDATE` failed before.

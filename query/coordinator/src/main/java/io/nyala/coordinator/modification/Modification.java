@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,9 @@ public final class Modification implements AutoCloseable {
     private @Nullable QueryResult searchResult;
     /** Null unless searchResult has all changed rows. */
     private @Nullable ResultSpool spooledRows;
+
+    /** All changed rows, if a write has had to spool them after the search. */
+    private @Nullable QueryResult respooledResult;
 
     private long rowCount;
 
@@ -154,13 +158,9 @@ public final class Modification implements AutoCloseable {
         } else if (!lockFiles(fileIds)) {
             return false;
         }
-        RewritePlanner planner = new RewritePlanner(
-                scope,
-                writer,
-                changes.hasDuplicates() ? RewritePlanner.removeDuplicates(rows, scope.columnAllocator()) : rows);
-        List<Change> fileChanges = writeChangedFiles(changes, planner);
+        List<Change> fileChanges = writeChangedFiles(changes);
         WriteResult insertion = changes.insertedRowCount() > 0 && statement.upsert() == null
-                ? runWrite(planner.createInsertion(), changes.insertedRowCount())
+                ? runWrite(createPlanner(changes).createInsertion(), changes.insertedRowCount())
                 : null;
         if (!context.isFlushing()) {
             context.getTransaction().labelWrite(table);
@@ -200,6 +200,9 @@ public final class Modification implements AutoCloseable {
         if (searchResult != null) {
             searchResult.close();
         }
+        if (respooledResult != null) {
+            respooledResult.close();
+        }
     }
 
     /** Whether each evaluation of root on one snapshot gives the same rows. */
@@ -233,9 +236,7 @@ public final class Modification implements AutoCloseable {
 
     /** A write validates text only if its own plan scans an external table, which that of spooled rows does not. */
     private void validateExternalText(ResultSpool spool) {
-        if (PlanTraversal.findNodes(rows.root(), PlanNode.TableScan.class).stream()
-                .noneMatch(scan -> ScanTableIds.getTable(scope.getSnapshot(), scan.tableId())
-                        .isExternal())) {
+        if (!scansExternalTable()) {
             return;
         }
         List<Expression.Column> columns = rows.listColumns();
@@ -247,6 +248,19 @@ public final class Modification implements AutoCloseable {
                                 batch.getColumn(columns.indexOf(value)))));
     }
 
+    private boolean scansExternalTable() {
+        return PlanTraversal.findNodes(rows.root(), PlanNode.TableScan.class).stream()
+                .anyMatch(scan -> ScanTableIds.getTable(scope.getSnapshot(), scan.tableId())
+                        .isExternal());
+    }
+
+    /** Makes all later plans read the changed rows from spool. */
+    private void useSpooledRows(ResultSpool spool) {
+        validateExternalText(spool);
+        rows = rows.withRoot(TableWrites.createScan(
+                "changed rows", rows.listColumns(), spool::readBatches, (double) spool.getRowCount()));
+    }
+
     private FileChanges findChanges(boolean isProfiled) {
         searchResult =
                 context.getRunner().runPlan(searchPlan, context.getRunner().getRunOptions(true, isProfiled));
@@ -254,10 +268,8 @@ public final class Modification implements AutoCloseable {
         if (spooling == Spooling.NEVER) {
             return FileChanges.decodeBatches(spool::readBatches);
         } else if (spooling == Spooling.ALWAYS || spool.getRowCount() <= MAX_SPOOLED_ROW_COUNT) {
-            validateExternalText(spool);
+            useSpooledRows(spool);
             spooledRows = spool;
-            rows = rows.withRoot(TableWrites.createScan(
-                    "changed rows", rows.listColumns(), spool::readBatches, (double) spool.getRowCount()));
         } else {
             spool.close();
         }
@@ -281,7 +293,7 @@ public final class Modification implements AutoCloseable {
     }
 
     /** Gives each file with a changed row either a deletion vector or a replacement. */
-    private List<Change> writeChangedFiles(FileChanges changes, RewritePlanner planner) {
+    private List<Change> writeChangedFiles(FileChanges changes) {
         List<DataFile> files = table.findFilesById(changes.listFileIds());
         RowDeleter deleter = new RowDeleter(context, scope, table, changes);
         List<DataFile> markedFiles = deleter.chooseFiles(files);
@@ -298,8 +310,10 @@ public final class Modification implements AutoCloseable {
                 updatedFiles.stream().mapToLong(changes::countUpdatedRows).sum()
                         + (isUpsert ? changes.insertedRowCount() : 0);
         if (newRowCount > 0) {
-            WriteResult result = runWrite(
-                    planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId), isUpsert), newRowCount);
+            WriteResult result = writeStoredValues(
+                    changes,
+                    planner -> planner.createUpdate(Plans.mapList(updatedFiles, DataFile::fileId), isUpsert),
+                    newRowCount);
             fileChanges.add(new Change.AddFiles(table.getId(), result.files(), result.statistics()));
         }
         if (deletion != null) {
@@ -312,8 +326,9 @@ public final class Modification implements AutoCloseable {
         List<DataFile> rewrittenFiles = Plans.filterList(
                 removedFiles, file -> changes.countRemainingRows(file) > 0 && !updatedFiles.contains(file));
         if (!rewrittenFiles.isEmpty()) {
-            WriteResult result = runWrite(
-                    planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),
+            WriteResult result = writeStoredValues(
+                    changes,
+                    planner -> planner.createRewrite(Plans.mapList(rewrittenFiles, DataFile::fileId)),
                     rewrittenFiles.stream()
                             .mapToLong(changes::countRemainingRows)
                             .sum());
@@ -348,6 +363,34 @@ public final class Modification implements AutoCloseable {
     private boolean lockFiles(List<Long> fileIds) {
         Set<Long> committedIds = RowDeleter.findPresentIds(scope.committedSnapshot(), table.getId(), fileIds);
         return committedIds.isEmpty() || new FileLocker(context).lockRows(table.getId(), committedIds);
+    }
+
+    private RewritePlanner createPlanner(FileChanges changes) {
+        return new RewritePlanner(
+                scope,
+                writer,
+                changes.hasDuplicates() ? RewritePlanner.removeDuplicates(rows, scope.columnAllocator()) : rows);
+    }
+
+    /**
+     * Runs a write that also copies stored values. If its plan scans an external table, it validates those too, and release 0.5 may
+     * have stored invalid text. After that error it is repeated with spooled rows, of which only the assigned values are validated.
+     */
+    private WriteResult writeStoredValues(
+            FileChanges changes, Function<RewritePlanner, PlanNode> writeFactory, long expectedRowCount) {
+        try {
+            return runWrite(writeFactory.apply(createPlanner(changes)), expectedRowCount);
+        } catch (NyalaException e) {
+            if (e.getSqlState() != SqlState.CHARACTER_NOT_IN_REPERTOIRE || !scansExternalTable()) {
+                throw e;
+            }
+        }
+        respooledResult = context.getRunner()
+                .runPlan(
+                        context.getRunner().createPlan(scope, rows.root(), rows.listColumns()),
+                        context.getRunner().getRunOptions(true, false));
+        useSpooledRows(respooledResult.rows());
+        return runWrite(writeFactory.apply(createPlanner(changes)), expectedRowCount);
     }
 
     private WriteResult runWrite(PlanNode write, long expectedRowCount) {

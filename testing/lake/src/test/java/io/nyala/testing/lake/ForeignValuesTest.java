@@ -164,6 +164,34 @@ class ForeignValuesTest extends LakeTestBase {
         assertThat(queryRows("SELECT note FROM t")).containsExactly("é");
     }
 
+    /** Without check_benefits the changed rows are not spooled, as in a change of more than 250,000 rows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            DELETE FROM t WHERE id IN (SELECT id FROM e WHERE id > 0)                 | 1   | 0
+            UPDATE t SET note = e.name FROM e WHERE e.id = t.id AND e.id > 0          | 100 | 99
+            UPDATE t SET id = -1 FROM e WHERE e.id = t.id AND e.id = 0                | 100 | 0
+            MERGE INTO t USING (SELECT id * 2 + 1 AS id, name FROM e) AS s ON s.id = t.id WHEN MATCHED THEN UPDATE SET note = s.name WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.name) | 150 | 100
+            """)
+    void storedZeroByteFailsNoChangeThatKeepsIt(String statement, int rowCount, int assignedRowCount) throws Exception {
+        writeParquet(
+                directory.resolve("a.parquet"),
+                "SELECT range AS id, 'a' || chr(0) AS note, 'new' AS name FROM range(100)");
+        execute(formatCreate());
+        // The setting stores the value as release 0.5 did, without validation.
+        execute("SELECT set_config('test.note', note, false) FROM e WHERE id = 0");
+        execute("""
+                CREATE TABLE t AS SELECT id, CASE WHEN id = 0 THEN current_setting('test.note') ELSE 'old' END AS note
+                FROM generate_series(0, 99) AS id""");
+        execute("SET disabled_optimizer_rules = 'check_benefits'");
+        assertFails("UPDATE t SET note = e.note FROM e WHERE e.id = t.id AND e.id > 0", "22021");
+        execute(statement);
+        execute("RESET disabled_optimizer_rules");
+        assertThat(queryRows("SELECT count(*) FROM t")).containsExactly(Integer.toString(rowCount));
+        assertThat(queryRows("SELECT count(*) FROM t WHERE note = 'new'"))
+                .containsExactly(Integer.toString(assignedRowCount));
+        assertThat(queryRows("SELECT count(*) FROM t WHERE note ~ '\\x00'")).containsExactly("1");
+    }
+
     private static String formatList(List<Position> positions, Function<Position, String> formatter) {
         return positions.stream().map(formatter).collect(Collectors.joining(", "));
     }
