@@ -142,14 +142,20 @@ class ViewBindingTest extends ClientTestBase {
         assertThat(query(getDefinition("v"))).containsExactlyInAnyOrderElementsOf(query("TABLE v"));
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT id FROM t WHERE '2026-01-02' IN (a::text, at)",
-                "SELECT json_agg(t), ((array_agg(t))[1]).* FROM t"
-            })
-    void definitionThatNoTextExpressesDoesNotRestore(String sql) throws SQLException {
-        execute("CREATE VIEW v AS " + sql, "ALTER TABLE t ADD COLUMN c int");
+    @Test
+    void expandedAggregateOfWholeRowsRestoresAfterANewColumn() throws SQLException {
+        execute("CREATE VIEW v AS SELECT json_agg(t), ((array_agg(t))[1]).* FROM t", "ALTER TABLE t ADD COLUMN c int");
+
+        execute("CREATE VIEW restored AS " + getDefinition("v"));
+
+        assertThat(query("TABLE restored")).hasSize(1).isEqualTo(query("TABLE v"));
+    }
+
+    @Test
+    void definitionThatNoTextExpressesDoesNotRestore() throws SQLException {
+        execute(
+                "CREATE VIEW v AS SELECT id FROM t WHERE '2026-01-02' IN (a::text, at)",
+                "ALTER TABLE t ADD COLUMN c int");
 
         assertThatThrownBy(() -> execute("CREATE VIEW restored AS " + getDefinition("v")))
                 .hasMessageContaining("no text equals this view");
