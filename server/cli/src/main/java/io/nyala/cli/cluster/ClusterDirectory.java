@@ -12,12 +12,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -143,6 +146,10 @@ public final class ClusterDirectory {
                 SecretFiles.writeRandomSecret(file);
             }
         }
+        if (!hasCluster() && !hasNodeDirectories()) {
+            // The catalog ignores bootstrap if a deleted cluster has started with this modification time.
+            Files.setLastModifiedTime(getAdminPasswordFile(), FileTime.from(Instant.now()));
+        }
         DurableFiles.replaceFile(
                 getSpecFile(), JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(spec));
     }
@@ -191,6 +198,17 @@ public final class ClusterDirectory {
         return spec.getNodes(role).stream()
                 .map(node -> HOST + ":" + node.getPeerPort())
                 .collect(Collectors.joining(","));
+    }
+
+    /** Any entry of data other than a regular file counts, including a symbolic link to an unmounted disk. */
+    private boolean hasNodeDirectories() throws IOException {
+        Path dataRoot = root.resolve("data");
+        if (!FileLookups.exists(dataRoot)) {
+            return FileLookups.isSymbolicLink(dataRoot);
+        }
+        try (Stream<Path> entries = Files.list(dataRoot)) {
+            return !entries.allMatch(Files::isRegularFile);
+        }
     }
 
     private CertificateAuthority getAuthority() {
