@@ -11,6 +11,6 @@
 **Cost.** That share can be wrong by a factor of two per key. A writer under a scan limit can observe when the rounded count changes, and so test one guess of such a key each time that the count quadruples.
 Assuming that no condition excludes anything would close that, and refuse every lookup of such a role.
 
-**Left.** The estimate assumes that a condition on the sort key skips the other values. Where each partition has every value, the tester still scanned all 18 MB with `kind = 1`, with or without the grant. That is older than security-1440.
+**Left.** The estimate assumes that a condition on the sort key skips the other values. Where each partition has every value, the tester still scanned all 18 MB with `kind = 1`, with or without the grant. That is older than security-1440, and no fix was attempted. `HiddenStatisticsTest.scanLimitAppliesIfTheSortKeySkipsNothing` shows it as a known bug.
 
 **Test.** `HiddenStatisticsTest.scanLimitAppliesToAWriterWithoutStatistics`, which never ran without the fix.

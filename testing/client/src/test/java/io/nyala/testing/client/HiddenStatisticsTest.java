@@ -1,7 +1,9 @@
 package io.nyala.testing.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.nyala.testing.harness.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -129,6 +131,23 @@ class HiddenStatisticsTest extends ClientTestBase {
         assertFails(reader, "SELECT max(note) FROM loads WHERE day = 1", "53400");
         assertThat(query(reader, "SELECT count(note) FROM loads WHERE shard = 1"))
                 .containsExactly("400");
+    }
+
+    /** Each partition has one row group with every kind, so the condition skips none of the table's 300 kB. */
+    @Test
+    @KnownBug(id = "security-1641", failure = "the refusal of the scan")
+    void scanLimitAppliesIfTheSortKeySkipsNothing() throws SQLException {
+        execute(
+                "CREATE TABLE loads PARTITIONED BY (day) SORT BY (kind) AS SELECT id % 20 AS day, id / 20 % 100 AS kind, md5(id::text) AS note FROM generate_series(0, 19999) id",
+                "GRANT SELECT ON loads TO PUBLIC",
+                "CREATE POLICY most ON loads USING (day <> 7)",
+                "ALTER TABLE loads ENABLE ROW LEVEL SECURITY",
+                "CREATE RESOURCE GROUP " + readerName + " WITH (max_scanned_bytes = '50 kB')",
+                "ALTER ROLE " + readerName + " RESOURCE GROUP " + readerName);
+
+        assertThat(catchThrowable(() -> query(reader, "SELECT max(note) FROM loads WHERE kind = 1")))
+                .as("the refusal of the scan")
+                .hasFieldOrPropertyWithValue("SQLState", "53400");
     }
 
     @Test
