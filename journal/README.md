@@ -192,6 +192,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The peak rate and the live mix on 250 machines](fleet-peak-rate.md)
 - [The figures of release 0.5 on 250 machines](fleet-release-0.5.md)
 - [What release 0.5 costs a user of none of its features](cost-of-release-0.5.md)
+- [Where a query's time goes](where-time-goes.md)
 - [What the fixes of 0.6 cost](cost-of-release-0.6.md)
 - [Queries written after tuning](unseen-queries-after-tuning.md)
 - [A second set of queries written after tuning](unseen-queries-streaming.md)

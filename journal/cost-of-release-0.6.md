@@ -3,16 +3,17 @@
 **Method.** `bin/benchmark freight local --configuration baseline --rate 200 --warmup-seconds 20 --seconds 30 --seed 7` on a machine with 32 cores that ran nothing else.
 Three runs of each commit alternated, after one of each that loaded the data. All 9,861 answers of every run were checked; none was wrong, and no query failed.
 
-| | `41c27de6` | `71e9b478` |
+| | `41c27de6` | `6d69ca4c` |
 |---|---|---|
-| p50 of queries, ms | 8.6, 6.4, 7.5 | 8.0, 7.5, 7.4 |
-| p99 of queries, ms | 20.5, 16.8, 18.3 | 20.2, 18.6, 18.6 |
-| p50 of loading a partition, ms | 57, 46, 50 | 61, 52, 54 |
-| p99 of loading a partition, of 100, ms | 154, 147, 140 | **249, 211, 256** |
-| p50 of ten `ALTER` statements, ms | 55, 47, 49 | **74, 71, 66** |
-| Processor time of the machine, s | 517, 467, 505 | 531, 487, 519 |
+| p50 of queries, ms | 7.5, 7.3, 7.4 | 7.2, 7.2, 7.1 |
+| p99 of queries, ms | 19.0, 19.6, 17.8 | 17.8, 17.9, 17.7 |
+| p50 of loading a partition, ms | 53, 51, 50 | **58, 56, 56** |
+| p99 of loading a partition, of 100, ms | 200, 213, 156 | 237, 178, 172 |
+| p50 of ten `ALTER` statements, ms | 49, 46, 44 | **72, 79, 66** |
+| Processor time of the machine, s | 491, 473, 490 | 497, 487, 499 |
 
-Queries are within the range of the earlier commit. An `ALTER` takes about 20 ms longer, and processor time rose by 3%. The slowest loads take about 90 ms longer, which has not been traced.
+Queries are no slower. A load takes about 5 ms longer, an `ALTER` about 25 ms, and processor time rose by 1.5%.
+At 71e9b478 the p99 of loads was 249, 211 and 256 ms against 154, 147 and 140. That was not traced, and the ranges now overlap.
 
 At 4223b059 an `ALTER` took 159, 106 and 144 ms against 56, 46 and 43, while the p99 of queries was 20.8, 18.1 and 18.1 ms against 19.8, 18.2 and 18.6. We first suspected the write barrier. The cause was the probe of the client: a rename or drop of a column
 conflicts with the loads since the client was last known to be connected, and that probe [read all sockets of the machine](bugs/commit-1020-probe-reads-all-sockets.md).

@@ -27,7 +27,7 @@ A review of release 0.5 listed tests that had become less strict, and fixes that
 | `LongScanOracleTest`, `AggregationTest`, `PrimaryKeyTest` | The removed `UNION`, case and race are back |
 | `DecimalArithmeticTest` | The reference is back, as independent series with 150 digits |
 | The label check of `TransactionPairTest` | `CREATE_ROLE` is exempt only for "role ... already exists" |
-| The check of commit-710 | Restored in `testing/checker`, as `G24.replica_count` |
+| The check of commit-710 | Not restored: `G24.replica_count` in `testing/checker` follows a wait of up to 90 s for repair |
 | The checker of release 0.5 | **Partly.** Its successor is in `testing/checker`, and reports XX001. It still accepts 40P01 without looking for a cycle, and allows 15 s per fault of a worker |
 
 ## Fixes that had no test

@@ -4,45 +4,60 @@ Each bug has its file in [bugs/](bugs), and each that a test still shows is in t
 
 | Bugs | Count | Fixed | Open or partly fixed |
 |---|--:|--:|--:|
-| Known at 41c27de6 | 139 | 121 | 18 |
-| Found since | 113 | 111 | 2 |
+| Known at 41c27de6 | 139 | 123 | 16 |
+| Limits that were then thought to have no fix, ids 1481 to 1488 | 8 | 2 | 6 |
+| Found since | 160 | 155 | 5 |
 
-About a quarter of the new ones were caused by these fixes, and were never released. Nearly all came from a new refusal or a new wait that also met valid input, and were found within half an hour by a tester who read the change.
-So each further fix needs such a tester. Old bugs still turn up too: commit-1142 lost rows in plain use, and security-1220 revealed hidden values. Both were found by reading the code; no recorded history has shown a violation.
+About a fifth of the new ones were caused by these fixes, and were never released. Nearly all came from a new refusal or a new wait that also met valid input, and were found within half an hour by a tester who read the change.
+So each further fix needs such a tester. Old bugs still turn up too, by reading the code and by bursts of unusual shapes. No recorded history has shown a wrong or lost result.
 
 ## Open
 
 | Bugs | State |
 |---|---|
-| catalog-37, catalog-33, catalog-39, operations-710 | Narrowed. Their files say what was tried. catalog-37 now needs a machine that has lost every record of its first start, as an image does |
-| catalog-32, commit-52, commit-716 | A recorded reason why no fix exists |
-| catalog-20, load-49 | A recorded argument. Four fixes of catalog-20 gave stale reads; none of load-49 was built |
-| runtime-702, runtime-900, runtime-33, operations-709, load-43 | Partly fixed. What is left: several silences in one statement; `max_query_attempts = 1`; computed values; writes; rare kinds of view |
-| commit-1624, the `GRANT` case of security-1622, runtime-717, runtime-18 | No fix built |
-| operations-708, runtime-718 | Never reproduced, and so without a test or an entry in the known issues |
+| catalog-37, catalog-33, catalog-39, operations-710 | Narrowed. Their files say what was tried, and why the rest looks like a valid start |
+| catalog-32, commit-52, commit-716, load-49; catalog-1481 and 1482, lake-1483 and 1484, security-1485 | A recorded reason why no fix exists |
+| catalog-20 | Two fixes gave stale reads in the simulation |
+| runtime-702, operations-709, load-43, security-1622, security-1641 | Partly fixed. What is left: silent replicas and waits before a query; writes that are not buffered; rare kinds of view; `GRANT`; the sort key |
+| answer-1605, commit-1624, runtime-717, security-1486 | No fix built. That of security-1486 would contradict the docs of 0.5 |
+| runtime-18 | Never reproduced |
+| operations-708, runtime-718, commit-1660 | No defect has been shown, so they have no test and no entry in the known issues. commit-1660 needs a run of the checker on an idle disk |
 
 ## Decisions to review
 
-- **security-712 is expensive.** Under a policy that compares more than partition keys, a reader's conditions skip nothing, not even days. A lookup in 4 million rows takes 36 ms instead of 3.7, and that grows with the table. A view has a remedy in a column grant; a policy has none.
+- **security-712 is expensive.** Under a policy on a column that is no partition key, a reader's conditions skip nothing. [No such pruning is safe](barrier-pruning.md), unless the reader is granted a view of the keys, which now restores it.
+- security-1440 plans the statements of a restricted writer without column statistics. That was not timed.
 - answer-702 gives a function of 0.5 the literal values of its callers at the upgrade, which can change a view's rows.
 - A role with only `INSERT` can confirm another role's labelled load. That is documented as following from the rule of repetitions.
-- `PowerLossTest` has a thin margin: its slowest write took 11.9 of 15 s on four cores, and it fails on three busy ones, as 0.5 does on two. That was measured without the AOT cache, which CI now uses.
+- A script that empties the data directories and reuses its password file no longer gets a new cluster (catalog-37).
 
 ## Fixes that no tester has tried
 
-- Not at all: operations-1202, operations-1204, rollup-1203, commit-1240, runtime-1241, runtime-33, answer-1111, answer-1221, lake-1109, lake-1110, security-1068 and security-1222; commit-936, answer-950, lake-951 and lake-952. Most pass their finder's script.
-- Only read, or weakly tried: commit-1027, runtime-704, runtime-702, catalog-1021, operations-1024, 1025 and 1161 to 1163, security-713, 1060 and 1062, lake-1103, 1105 and 1145; several earlier fixes of rollups, commits and memory.
-- Not in a mixed cluster: commit-1142, which a coordinator of 0.5 still commits; the barriers of security-712; a removal.
-- rollup-1203 has no test. Many other tests were written with their fixes and never ran without them; the bugs' files say which.
+- Not at all: commit-1426 (a buffered `INSERT` in an open transaction now waits during an outage), runtime-1643, lake-1604, catalog-1621, lake-1466 and runtime-1444.
+- Only by their finder's script: lake-1600, lake-1601, load-1602, runtime-1540, and runtime-1542 to 1545.
+- Only read, or not known to have been reached: commit-1425, commit-1421, commit-936, commit-1027 and operations-1024; runtime-702 with cut links; lake-1460 with a real change of zone rules; catalog-37 under systemd.
+- runtime-1545 has no test. Many tests never ran without their fix; the bugs' files say which.
 
-## Tests that are still weak
+## Tests
 
-`ConcurrentModificationTest`, `ImportMembershipTest`, `S3Test`, `ExternalCacheTest` and `RelayedExchangeTest`; the count of uses in `DerivedDataDifferentialTest`; and the five fixes that no test needs. No fault test checks the replicas of the system logs.
-[Reviewers](review-of-changed-tests-0.6.md) read the changed tests, and found two less strict that are not restored: the case of runtime-33 in `SessionHeapTest` has a lighter workload, and that of runtime-703 in `OverloadTest` allows 60 s instead of 10.
-Other fault tests may assume that a file has a replica on its writer, as [one did](test-schedule.md). One run of `IsolatedCoordinatorTest` failed on a port conflict, beside other clusters.
+[Most weak tests are restored](restored-tests.md). A [reviewer](review-of-changed-tests-0.6.md) read the changes up to 97b39722, and left these:
 
-The [independent checker](promise-check-0.6.md) is in `testing/checker`. It must run again on the final code, with long requests, TLS, backups, Iceberg and its default schedule of all faults.
-The other limits with no known fix are not in the known issues. The [contradictions](contradictions-of-0.5.md) between documents are settled.
+- `OverloadTest` gives real workers 60 s for runtime-703; only the simulation has the 10 s. The wait of a stopping worker (runtime-560) has no test.
+- The checker waits up to 90 s for repair before it counts replicas (commit-710), and its `worker_file_damage` requires no repair.
+- `SocketDiagnosticsTest` and `InteroperabilityTest` can still be skipped in CI.
+
+Nobody has reviewed the later changes: `SessionVisibilityTest.insertOfValuesRenewsAnExpiredBarrier`, which had required commit-1426, and `ViewBindingTest`, where a view that had no text must now restore.
+Automatic rollups are enumerated only for aggregates of `double precision`, and for no time field. Defaults and partition values of foreign files have single cases. A refresh of 400 columns and 1,280 large footers was never measured beside other sessions.
+
+The [independent checker](promise-check-0.6.md) ran with TLS, long requests, backups, Iceberg, removals and an upgrade. **With its stricter limit of 15 s it reports 18 slow statements**, all on an overloaded machine; nine are commit-1660, and the others are not traced. It must run again on the final code, on an idle machine.
+
+One full test run beside other clusters had five failures:
+
+| Test | Cause |
+|---|---|
+| `BackupDirectoryTest`, one new case | It depended on the order of the cases. Fixed |
+| `PowerLossTest` | The kernel kept its file system mounted until the moment when a checker's mount namespace ended. The checker now creates one only for `--loop-disks` |
+| `KnownOperatorBugsTest`, two cases, and `RollingRestartTest` | Timeouts while a plain `fsync` on the machine took 1 to 3 s. That cause is inferred; they passed in the next run |
 
 ## Leads
 
@@ -50,16 +65,27 @@ The pages on [access](leads-of-access-0.6.md), [answers and files](leads-of-answ
 
 | Area | Leads |
 |---|---|
-| Commits | Balancing and automatic rollups pause while their owner is cut off from the catalog. The [earlier leads](commit-leads-without-a-defect.md) are settled or fixed |
-| Memory | The plan of an unexecuted unnamed portal, and `InsertBuffer.uncheckedRows`, are undercharged. Cache hits skip admission. Statements at the limits through `pg_dump`. A refresh of 1,280 large footers takes 333 s |
-| Access | A mixed cluster lost five denials of two removed workers, one of which ran 0.5. A plan may depend on distinct counts of hidden rows. An upsert can fail with 22012 instead of 42501 |
-| Not tried | catalog-39 with three replicas and real partitions; a catalog replica at a new address; power loss during a backup; a certificate that expires while its node runs; containers; dbt; Iceberg REST catalogs |
+| Commits | Writes failed with 08006 while four of six workers ran and the health service was down: `FileReplicator.isPartitioned` gives up after two silent targets. A client that half-closes after its pipeline gets 08006 for its first write |
+| Memory | Wide batches from joins or chains of projections. Readers in compaction, imports and `COPY` are not charged. `pg_attribute` on 12,000 tables. Cache hits on a blocked spool disk |
+| Access | Removing a worker loses its last audit records unless it and a peer run 0.6. Two cooperating logins can confirm occasional guesses through plans |
+| Answers | `SELECT (VALUES (sum(f(b)))) FROM t` fails with 42803 if `f` ignores its argument. `(unnest(ARRAY[row])).*` cannot be dumped after a change of its table, and is not in the documented list |
+| Files | `set_config` of an external value can still store a zero byte. `COPY` narrows types that imports refuse. Indexes on unsigned integers that 0.5 imported. A padded directory key whose files have Parquet's null type is refused |
+| Operations | A catalog replica with a blocked disk, and a removed worker that was cut off or blocked, had not exited after 45 s. Balancing and automatic rollups may choose a cut-off owner. A restore into a copy of a seeded directory may delete the original's pin. An expired certificate of the catalog's leader raises no alert |
+| Not tried | Iceberg's delete files under rollups; row changes of over 250,000 rows under faults; values of 128 MiB, results of 16 GiB and commits of 30 MB; containers; dbt; Iceberg REST catalogs |
 
 ## Formats
 
-Release 0.6 adds feature level 7 (8d10315f), version 2 of SQL functions (22c6983a) and, at that level, the marks of temporary writes (6d95ef33). [formats.md](../docs/formats.md) has the additions that earlier releases ignore.
+Release 0.6 adds feature level 7 (8d10315f), version 2 of SQL functions (22c6983a) and version 1 of the record of a first start (3e8c847d). Level 7 later gained the marks of temporary writes (6d95ef33), stable positions in the lock queue (d35601d8) and the verification of a role's relations (0292ea5f).
+[formats.md](../docs/formats.md) has the additions that earlier releases ignore, such as that to a view's bindings (d8763368).
 
 ## Earlier reproductions
 
-At dd6e40f5, 91 of the 119 scripts of the bugs of 0.3 passed, and none showed its defect. 25 were not run, none of priority 1. Two stop at intended refusals, as before.
-`same_cluster_restore_keeps_undo_history` stops in its set-up, and passes with the system logs off; it was not compared with 0.5. Neither these nor all scripts of the bugs of 0.5 have been repeated since.
+Each script ran once, in its default variant, at 03e53691 or, where marked *, at c3eb5886.
+
+| Scripts | Pass | The others |
+|---|---|---|
+| The bugs of 0.5 | 108 of 111, two of them * | commit-716, commit-52 and catalog-20, which are open |
+| The bugs of 0.3, and the recovery cases | 129 of 132, two of them * | Two stop at intended refusals, and `backup_outlived_by_compaction` in its set-up, [as on 0.5](compatibility-check.md) |
+| The findings on 0.4 about adoption, files, stress and design * | 25 of 28 | `filtered_view_loses_pruning` requires the pruning that security-712 forbids: 635 against 43 ms. Two need the jars of a release archive, and did not compile against a checkout |
+
+Not run: the findings on disks and speed, and the cases of values, logins and memory.
