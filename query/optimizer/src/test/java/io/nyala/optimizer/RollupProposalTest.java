@@ -85,13 +85,36 @@ class RollupProposalTest {
         assertThat(listProposals(format.formatted("weight = region_id"))).isEmpty();
     }
 
+    /** The key of the query cache has the column ids, so they must not depend on which statements are sampled. */
+    @Test
+    void samplingDoesNotChangeThePlan() {
+        for (String sql : List.of(
+                "SELECT status, avg(weight), count(DISTINCT day) FROM shipments GROUP BY ROLLUP (status)",
+                "SELECT status, avg(weight) FROM shipments GROUP BY status",
+                "SELECT customer_id, avg(weight) FROM shipments GROUP BY customer_id",
+                "SELECT avg(total) FROM (SELECT avg(weight) AS total FROM shipments GROUP BY status) totals")) {
+            assertThat(planQuery(sql, null, 0, new ArrayList<>()).plan())
+                    .as(sql)
+                    .isEqualTo(planQuery(sql, null, 1, new ArrayList<>()).plan());
+        }
+    }
+
     private static List<Rollup> listProposals(String sql) {
         return listProposals(sql, null);
     }
 
-    /** @param pruning that of a security barrier above each scan, or null for no barrier */
     private static List<Rollup> listProposals(String sql, BarrierPruning pruning) {
         List<Rollup> proposals = new ArrayList<>();
+        var _ = planQuery(sql, pruning, 0, proposals);
+        return proposals;
+    }
+
+    /**
+     * @param pruning that of a security barrier above each scan, or null for no barrier
+     * @param samplingDraw 0 puts the statement into the sample that makes proposals, and 1 leaves it out
+     */
+    private static PlannedQuery planQuery(
+            String sql, BarrierPruning pruning, double samplingDraw, List<Rollup> proposals) {
         DerivedData derivedData = new DerivedData() {
             @Override
             public List<Rollup> listRollups(int tableId) {
@@ -104,6 +127,11 @@ class RollupProposalTest {
             }
 
             @Override
+            public double getSamplingDraw() {
+                return samplingDraw;
+            }
+
+            @Override
             public void proposeRollup(Rollup rollup, double probability) {
                 proposals.add(rollup);
             }
@@ -111,7 +139,7 @@ class RollupProposalTest {
         ColumnAllocator allocator = new ColumnAllocator();
         AnalyzedQuery query = PlannerFixture.analyzeQuery(sql, allocator);
         PlanningContext base = PlannerFixture.createContext(allocator, 4, Set.of());
-        QueryPlanner.planQuery(
+        return QueryPlanner.planQuery(
                 PlanTraversal.rewriteBottomUp(
                         query.root(),
                         node -> pruning != null && node instanceof PlanNode.TableScan
@@ -127,6 +155,5 @@ class RollupProposalTest {
                         Set.of(),
                         derivedData,
                         _ -> Set.of()));
-        return proposals;
     }
 }

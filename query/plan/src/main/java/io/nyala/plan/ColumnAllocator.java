@@ -36,6 +36,11 @@ public final class ColumnAllocator {
         return copy;
     }
 
+    /** Issues the ids since the creation of copy again. The caller must have discarded their columns. */
+    public void restoreCopy(ColumnAllocator copy) {
+        nextId = copy.nextId;
+    }
+
     public Column allocateColumn(String name, DataType type) {
         if (nextId % CANCELLATION_CHECK_INTERVAL == 0) {
             monitor.checkCancellation();

@@ -4,13 +4,13 @@ import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.OptionalRule;
-import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.AggregateRollup;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
+import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.Aggregate;
 import io.nyala.plan.PlanNode.Project;
@@ -66,6 +66,7 @@ public final class UseRollups implements OptimizerRule {
         if (!containsCandidate(aggregate)) {
             return aggregate;
         }
+        ColumnAllocator initialAllocator = state.getAllocator().createCopy();
         Project results = AggregateRollup.splitAverages(aggregate, state.context());
         Grouping grouping = Grouping.ofAggregate((Aggregate) results.input());
         List<Candidate> candidates = new ArrayList<>();
@@ -110,6 +111,8 @@ public final class UseRollups implements OptimizerRule {
         for (FactPath path : proposingPaths) {
             hasProposal = hasProposal || (mayProposeJoin(path) && tryPropose(path, grouping));
         }
+        // The column ids of the plan, and so its cache key, must not depend on the sampling or on unused rollups.
+        state.getAllocator().restoreCopy(initialAllocator);
         return aggregate;
     }
 
@@ -136,10 +139,7 @@ public final class UseRollups implements OptimizerRule {
                 return false;
             }
             Rollup rollup = new Rollup("", definition);
-            // The column ids of the plan, and so its cache key, must not depend on the sampling.
-            PlanningContext context =
-                    state.context().withAllocator(state.getAllocator().createCopy());
-            new RollupMatch(rollup, path, context, state).rewriteAggregate(grouping, 0);
+            new RollupMatch(rollup, path, state.context(), state).rewriteAggregate(grouping, 0);
             derivedData.proposeRollup(rollup, getProposalProbability(path.scan));
             return true;
         } catch (MismatchException _) {
