@@ -1,11 +1,14 @@
-# answer-1605: a guard on both sides of a `LEFT JOIN` misses the operand of `IN` (open)
+# answer-1605: a guard on both sides of a `LEFT JOIN` misses the operand of `IN`
 
 **Found by** a model tester of the fix of [answer-61](answer-61-two-guards-do-not-hold.md). 0.5 has the defect too.
 
-**Symptom.** `a LEFT JOIN b ON b.k = a.k AND CASE WHEN a.v * b.v > 0 THEN 6 / a.v IN (SELECT k FROM b) END` fails with 22012 for `a.v = 0`. So does `> ALL`. No result is wrong.
+**Symptom.** `a LEFT JOIN b ON b.k = a.k AND CASE WHEN a.v * b.v > 0 THEN 6 / a.v IN (SELECT k FROM b) END` fails with 22012 for `a.v = 0`. No result is wrong.
+A model developer found the same failure for an operand that uses only an enclosing query, or no column, as `current_user::int` does.
 
-**Cause.** Only read: that condition becomes a filter on the right side. `DeferredPlanner.guardOperands` guards only operands that use the columns of its input, and `a.v` is an outer reference there.
+**Cause.** That condition becomes a filter on the right side. `DeferredPlanner.guardOperands` guarded only operands that use the columns of its input, and `a.v` is an outer reference there.
 
-**Untried.** Guarding every operand that uses no column of the subquery.
+**Fix.** Every operand that can fail is guarded, unless it is computed from the subquery's columns alone.
 
-**Test.** `SubqueryGuardTest`, which is expected to fail.
+**Cost.** Under `CASE` or `COALESCE`, a constant operand that can fail, such as `current_date - 1`, is compared for each row. That was not timed.
+
+**Test.** The last four cases of `subquery/guards.slt`, which PostgreSQL runs too. Three failed before. They replace `SubqueryGuardTest`, and check the rows as well.

@@ -12,12 +12,14 @@ Then `(expression).*` was printed with the expression once per field. That is ke
 aggregate or a window function, because each repetition skips a column id. The plans are now compared with renumbered columns, which three more cases cover.
 A subquery is still refused: each repetition runs by itself, and with `LIMIT` the fields could come from different rows. Splitting a literal's `IN` was not built.
 
-A function in `FROM` that returns another view's row, as in `unnest(ARRAY[parcels]) u`, is now wrapped in a subquery that selects the known fields by name. Like the style `WRAPPED`, that text is checked
-only for its literals and row types. Four cases of `viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped` cover it; the first was the known failure. A call with several outputs, and `ROWS FROM`, are still refused:
-four such cases were tried, and need the fields by position, which differs between the styles for the view's own rows and which that weaker check would not verify.
+A function in `FROM` that returns another view's row, as in `unnest(ARRAY[parcels]) u`, is now wrapped in a subquery that selects the known fields. Like the style `WRAPPED`, that text is checked
+only for its literals and row types. `RowFunctionColumns` selects them by position, since the outputs of `ROWS FROM` or of an `unnest` of several arrays can have equal names. Such an item is still refused if it also returns a struct,
+whose expansion depends on the aliases, or a changed row of a table that the view names itself, whose positions differ between the styles.
+
+`(unnest(ARRAY[parcels])).*` is printed with one call per field. The comparison of the plans merges equal calls of `unnest` that are not volatile, so a volatile argument or a subquery in it is still refused.
 
 **`pg_dump` exited with 0** for a dump that would not restore. It now fails and names the view: `pg_get_viewdef` raises an error if the search path is empty, as `pg_dump` sets it. Other sessions
 still get the text, so listings of views work. The cost is that such a view must be defined again, or excluded, before anything is dumped.
 
-**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores`, which now uses `ROWS FROM`, is expected to fail. `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore` failed before, as did `(coalesce(parcels)).*` in
-`viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped`.
+**Tests.** `ViewRowFieldTest.definitionThatListsTheFieldsOfAnotherViewRestores`, which now uses a subquery, is expected to fail. Its former input with `ROWS FROM` is a case of
+`viewAndItsDefinitionKeepTheirFieldsWhenNamesAreSwapped`, where it and seven more with several outputs or `(unnest(...)).*` failed before, as did `(coalesce(parcels)).*`. So did `ViewDumpTest.dumpFailsForAViewThatWouldNotRestore`.

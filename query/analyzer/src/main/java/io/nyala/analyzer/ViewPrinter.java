@@ -6,12 +6,16 @@ import io.nyala.analyzer.query.QueryAnalyzer;
 import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.QueryPlan;
+import io.nyala.analyzer.scope.QueryPlan.OutputColumn;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.SourceMap.RecordUse;
 import io.nyala.analyzer.scope.StatementState;
 import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.common.NyalaException;
+import io.nyala.function.expression.Expression;
+import io.nyala.function.expression.Expression.Column;
+import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.ViewMetadata;
@@ -23,10 +27,14 @@ import io.nyala.parser.ast.SqlExpression.ColumnReference;
 import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.ColumnRenamer;
 import io.nyala.plan.ExpressionRewrites;
+import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.SetCall;
+import io.nyala.plan.PlanNode.Unnest;
 import io.nyala.plan.PlanTraversal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -135,7 +143,10 @@ public final class ViewPrinter {
                 .filter(use -> use.isChanged() && !use.isOwnRow())
                 .allMatch(use -> use.syntax().fieldName() != null
                         || use.syntax().row() instanceof ColumnReference
-                        || sourceMap.findRowFunction(use).isPresent());
+                        || sourceMap
+                                .findRowFunction(use)
+                                .filter(function -> RowFunctionColumns.hasFixedPositions(function, sourceMap))
+                                .isPresent());
         return canListFields && hasValues(result, expected) ? result : null;
     }
 
@@ -177,10 +188,46 @@ public final class ViewPrinter {
                         .toList());
     }
 
+    /** Equal calls in one select list return equal values, unless they are volatile. (unnest(a)).* is printed as one per field. */
+    private static QueryPlan mergeRepeatedUnnests(QueryPlan plan) {
+        Map<Column, Column> replacements = new HashMap<>();
+        ColumnRenamer renamer = new ColumnRenamer(replacements);
+        PlanNode root = PlanTraversal.rewriteBottomUp(plan.root(), original -> {
+            PlanNode node = renamer.renameNode(original);
+            if (!(node instanceof Unnest unnest)) {
+                return node;
+            }
+            List<SetCall> calls = new ArrayList<>();
+            Map<List<Expression>, Column> outputsByArguments = new HashMap<>();
+            for (SetCall call : unnest.calls()) {
+                Column earlierOutput = call.name().equals("unnest")
+                                && call.arguments().stream().noneMatch(FunctionRegistry::isVolatile)
+                        ? outputsByArguments.putIfAbsent(
+                                call.arguments(), call.outputs().getFirst())
+                        : null;
+                if (earlierOutput == null) {
+                    calls.add(call);
+                } else {
+                    replacements.put(call.outputs().getFirst(), earlierOutput);
+                }
+            }
+            return new Unnest(unnest.input(), calls, unnest.ordinality());
+        });
+        return new QueryPlan(
+                root,
+                plan.outputs().stream()
+                        .map(output -> new OutputColumn(
+                                output.name(),
+                                renamer.renameColumn(output.column()),
+                                output.origin(),
+                                output.untypedValue()))
+                        .toList());
+    }
+
     private boolean hasPlan(String candidate, QueryPlan expected) {
         try {
             QueryPlan plan = analyzeQuery(SqlParser.parseQuery(candidate), List.of());
-            return renumberColumns(plan).equals(renumberColumns(expected));
+            return renumberColumns(mergeRepeatedUnnests(plan)).equals(renumberColumns(mergeRepeatedUnnests(expected)));
         } catch (NyalaException _) {
             return false;
         }

@@ -10,6 +10,7 @@ import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.SourceMap;
 import io.nyala.analyzer.scope.SourceMap.RecordUse;
 import io.nyala.analyzer.scope.SourceMap.RelationUse;
+import io.nyala.analyzer.scope.SourceMap.RowFunction;
 import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.text.SqlQuoting;
@@ -245,10 +246,10 @@ final class ViewTextEditor {
         boolean isRenamed = use.itemFields().keySet().stream()
                 .anyMatch(name -> (fieldName == null || fieldName.equals(name)) && !name.equals(names.get(name)));
         boolean dependsOnRow = use.itemFields().isEmpty() || fieldName == null;
-        FunctionTable function = sourceMap.findRowFunction(use).orElse(null);
+        RowFunction function = sourceMap.findRowFunction(use).orElse(null);
         if (function != null) {
             if (use.isChanged() && !use.isOwnRow() && style.keepsNames()) {
-                wrapRowFunction(function, names);
+                wrapRowFunction(function);
             }
         } else if (isRenamed || (dependsOnRow && use.isChanged() && (style != Style.WRAPPED || !use.isOwnRow()))) {
             editFieldAccess(use.syntax(), names);
@@ -286,31 +287,41 @@ final class ViewTextEditor {
                 .toList();
     }
 
-    /** Replaces function by a subquery with the fields that the text knows. */
-    private void wrapRowFunction(FunctionTable function, Map<String, String> currentNames) {
-        SqlExpression call = function.calls().getFirst();
+    /** Replaces function by a subquery with the columns that the text knows. */
+    private void wrapRowFunction(RowFunction function) {
+        FunctionTable syntax = function.syntax();
+        SqlExpression call = syntax.calls().getFirst();
         int firstIndex = getTokenIndex(call.position());
-        int lastIndex = firstIndex;
-        for (int depth = 0; depth > 0 || !tokens.get(lastIndex).syntax().equals(")"); ) {
-            String syntax = tokens.get(++lastIndex).syntax();
+        int lastIndex = findClosingParenthesis(firstIndex);
+        // Only in ROWS FROM is a call both preceded by a parenthesis and followed by no join.
+        if (tokens.get(firstIndex - 1).syntax().equals("(")
+                && List.of(",", ")").contains(tokens.get(lastIndex + 1).syntax())) {
+            firstIndex -= 3;
+            lastIndex = findClosingParenthesis(firstIndex);
+        }
+        RowFunctionColumns columns = new RowFunctionColumns(function, sourceMap);
+        int startIndex = tokens.get(firstIndex).startIndex();
+        String keyword = tokens.get(firstIndex - 1).syntax().equals("lateral") ? "" : "LATERAL ";
+        editsByStartIndex.put(
+                startIndex, new Edit(startIndex, keyword + "(SELECT " + columns.formatItems() + " FROM "));
+        int endIndex = tokens.get(lastIndex + (syntax.hasOrdinality() ? 2 : 0)).endIndex();
+        String name = ColumnNames.deriveName(call, Expression.Literal.TRUE);
+        editsByStartIndex.put(
+                endIndex,
+                new Edit(
+                        endIndex,
+                        " AS " + formatAlias(name, columns.getAliases()) + ")"
+                                + (syntax.alias() == null ? " AS " + quoteIdentifier(name) : "")));
+    }
+
+    /** Returns the index of the token that closes the first parenthesis after the token at firstIndex. */
+    private int findClosingParenthesis(int firstIndex) {
+        int index = firstIndex;
+        for (int depth = 0; depth > 0 || !tokens.get(index).syntax().equals(")"); ) {
+            String syntax = tokens.get(++index).syntax();
             depth += syntax.equals("(") ? 1 : syntax.equals(")") ? -1 : 0;
         }
-        int startIndex = tokens.get(firstIndex).startIndex();
-        editsByStartIndex.put(
-                startIndex,
-                new Edit(
-                        startIndex,
-                        "%s(SELECT %s%s FROM "
-                                .formatted(
-                                        tokens.get(firstIndex - 1).syntax().equals("lateral") ? "" : "LATERAL ",
-                                        String.join(", ", listFieldItems(currentNames)),
-                                        function.hasOrdinality() ? ", ordinality" : "")));
-        int endIndex =
-                tokens.get(lastIndex + (function.hasOrdinality() ? 2 : 0)).endIndex();
-        String alias = function.alias() == null
-                ? " AS " + quoteIdentifier(ColumnNames.deriveName(call, Expression.Literal.TRUE))
-                : "";
-        editsByStartIndex.put(endIndex, new Edit(endIndex, ")" + alias));
+        return index;
     }
 
     private void wrapRelation(NamedRelation syntax, String qualifiedName, List<Field> fields) {

@@ -57,6 +57,9 @@ public final class CallBinder {
 
     static Expression bindCall(Scope scope, FunctionCall call) {
         String name = call.name();
+        if (scope.clause().hasOnlyOuterAggregates() && isAggregate(name)) {
+            scope.calls().allowCallMarkers();
+        }
         if (name.equals("grouping")) {
             return AggregateBinder.bindGrouping(scope, call);
         }
@@ -75,6 +78,13 @@ public final class CallBinder {
             }
             return body;
         }
+    }
+
+    private static boolean isAggregate(String name) {
+        return name.equals("grouping")
+                || FunctionRegistry.findKind(name)
+                        .filter(kind -> kind != FunctionKind.SCALAR && kind != FunctionKind.SET_RETURNING)
+                        .isPresent();
     }
 
     private static Expression bindBuiltIn(Scope scope, FunctionCall call, List<Expression> arguments) {

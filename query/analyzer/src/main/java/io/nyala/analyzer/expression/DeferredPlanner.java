@@ -185,11 +185,10 @@ public final class DeferredPlanner {
         boolean isMark = subquery.kind() == JoinKind.MARK;
         Expression condition = isMark || PlanErrors.hasAtMostOneRow(right) ? subquery.condition() : guard;
         if (!guard.equals(Literal.TRUE)) {
-            Set<Column> inputColumns = Set.copyOf(plan.getOutputColumns());
             Column isAdmitted = scope.allocateColumn("guard", DataType.BOOLEAN);
             appendColumn(isAdmitted, guard);
             if (isMark) {
-                condition = guardOperands(condition, inputColumns, isAdmitted);
+                condition = guardOperands(condition, Set.copyOf(right.getOutputColumns()), isAdmitted);
             }
             if (PlanExpressions.hasOuterReferences(right)) {
                 if (new PlanErrors(scope).canFailAnywhere(right)) {
@@ -219,17 +218,20 @@ public final class DeferredPlanner {
                 : subquery;
     }
 
-    /** Makes the operands of comparison that can fail NULL for an excluded row. It keeps its form, for the join keys. */
-    private static Expression guardOperands(Expression comparison, Set<Column> inputColumns, Column guard) {
-        if (Collections.disjoint(Expressions.getColumns(comparison), inputColumns)
-                || !FunctionRegistry.canFail(comparison)) {
+    /**
+     * Makes the operands of comparison that can fail NULL for an excluded row, except for those that are computed from
+     * subqueryColumns alone. It keeps its form, for the join keys.
+     */
+    private static Expression guardOperands(Expression comparison, Set<Column> subqueryColumns, Column guard) {
+        if (!FunctionRegistry.canFail(comparison)) {
             return comparison;
+        } else if (comparison instanceof Expression.Condition) {
+            return comparison.withChildren(comparison.getChildren().stream()
+                    .map(child -> guardOperands(child, subqueryColumns, guard))
+                    .toList());
         }
-        return comparison instanceof Expression.Condition
-                ? comparison.withChildren(comparison.getChildren().stream()
-                        .map(child -> guardOperands(child, inputColumns, guard))
-                        .toList())
-                : guardValue(comparison, guard);
+        Set<Column> columns = Expressions.getColumns(comparison);
+        return !columns.isEmpty() && subqueryColumns.containsAll(columns) ? comparison : guardValue(comparison, guard);
     }
 
     private static Expression guardValue(Expression value, Expression guard) {

@@ -400,6 +400,7 @@ public final class ExpressionBinder {
         if (sourceMap != null) {
             sourceMap.recordFieldAccess(
                     access,
+                    row,
                     knownFields,
                     fields,
                     itemFields,

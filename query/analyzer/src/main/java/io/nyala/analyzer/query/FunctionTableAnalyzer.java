@@ -52,8 +52,10 @@ final class FunctionTableAnalyzer {
             Optional.ofNullable(scope.findSourceMap()).ifPresent(map -> map.usesFormerSyntax = true);
         }
         SourceMap sourceMap = scope.findSourceMap();
-        if (sourceMap != null && hasRecord && plan.getColumns().size() == (table.hasOrdinality() ? 2 : 1)) {
-            sourceMap.rowFunctions.add(table);
+        if (sourceMap != null
+                && hasRecord
+                && plan.getColumns().stream().noneMatch(column -> column.type().kind() == TypeKind.STRUCT)) {
+            sourceMap.rowFunctions.add(new SourceMap.RowFunction(table, plan.getColumns()));
         }
         Column onlyOutput = plan.getColumns().size() == 1 ? plan.getColumns().getFirst() : null;
         plan = hasRecord ? expandRecords(scope, plan, expandsStructs, firstCall) : plan;

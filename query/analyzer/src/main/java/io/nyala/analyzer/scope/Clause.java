@@ -35,6 +35,11 @@ public enum Clause {
                 "aggregate");
     }
 
+    /** Whether the clause has a Scope apart from that of a SELECT, so that its aggregates belong to an enclosing query. */
+    public boolean hasOnlyOuterAggregates() {
+        return this == JOIN_CONDITION || this == FROM || this == VALUES || this == LIMIT;
+    }
+
     public void checkWindowAllowed() {
         checkAllowed(this == SELECT || this == QUALIFY, SqlState.WINDOWING_ERROR, "window");
     }

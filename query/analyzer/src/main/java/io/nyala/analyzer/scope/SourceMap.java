@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Cast;
+import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.parser.ast.SqlExpression;
 import io.nyala.parser.ast.SqlExpression.ColumnReference;
@@ -40,6 +41,7 @@ public final class SourceMap {
     /**
      * The selection of fields from a relation's whole row.
      *
+     * @param row the bound value of the row of syntax
      * @param currentNames the current name of each field that the text knows, by the name that it knows
      * @param itemFields likewise the columns of the FROM item, if syntax names its row directly, and otherwise empty
      * @param isChanged whether syntax would now select something else
@@ -47,10 +49,14 @@ public final class SourceMap {
      */
     public record RecordUse(
             FieldAccess syntax,
+            Expression row,
             Map<String, String> currentNames,
             Map<String, Field> itemFields,
             boolean isChanged,
             boolean isOwnRow) {}
+
+    /** @param outputs the results of its calls and its ordinality, before the rows among them are expanded */
+    public record RowFunction(FunctionTable syntax, List<Column> outputs) {}
 
     public final List<RelationUse> relations = new ArrayList<>();
     public final List<SystemTableUse> changedSystemTables = new ArrayList<>();
@@ -62,8 +68,8 @@ public final class SourceMap {
 
     public final List<RecordUse> records = new ArrayList<>();
 
-    /** The items of FROM that consist of one call, which returns only a row. */
-    public final List<FunctionTable> rowFunctions = new ArrayList<>();
+    /** The items of FROM whose calls return a row, and no struct. */
+    public final List<RowFunction> rowFunctions = new ArrayList<>();
 
     public final List<FunctionUse> functions = new ArrayList<>();
 
@@ -104,6 +110,7 @@ public final class SourceMap {
 
     public void recordFieldAccess(
             FieldAccess access,
+            Expression row,
             List<Field> knownFields,
             List<Field> currentFields,
             List<Field> itemFields,
@@ -118,14 +125,23 @@ public final class SourceMap {
         for (int index = 0; index < itemFields.size(); index++) {
             itemFieldsByName.put(knownFields.get(index).name(), itemFields.get(index));
         }
-        records.add(new RecordUse(access, currentNames, itemFieldsByName, isChanged, isOwnRow));
+        records.add(new RecordUse(access, row, currentNames, itemFieldsByName, isChanged, isOwnRow));
     }
 
-    /** Returns the item of rowFunctions whose columns are the fields of use, if there is one. */
-    public Optional<FunctionTable> findRowFunction(RecordUse use) {
-        return rowFunctions.stream()
-                .filter(table -> table.calls().getFirst().equals(use.syntax.row()))
-                .findFirst();
+    /** Returns the item of rowFunctions whose columns include the fields of use, if there is one. */
+    public Optional<RowFunction> findRowFunction(RecordUse use) {
+        return rowFunctions.stream().filter(function -> isOutput(function, use)).findFirst();
+    }
+
+    /** Returns the expansions of the whole rows among the outputs of function. */
+    public List<RecordUse> listRecordUses(RowFunction function) {
+        return records.stream().filter(use -> isOutput(function, use)).toList();
+    }
+
+    private static boolean isOutput(RowFunction function, RecordUse use) {
+        return function.syntax.calls().getFirst().equals(use.syntax.row())
+                && use.row instanceof Column column
+                && function.outputs.contains(column);
     }
 
     public void recordStar(Star star, List<Field> fields, Namespace namespace) {

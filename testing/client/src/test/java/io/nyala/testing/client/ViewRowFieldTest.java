@@ -48,6 +48,16 @@ class ViewRowFieldTest extends ClientTestBase {
                 "SELECT unnest.kg, grams, to_json(unnest) AS whole FROM unnest((SELECT array_agg(parcels) FROM parcel_rows))",
                 "SELECT * FROM (SELECT 1 AS added) s LEFT JOIN LATERAL unnest(ARRAY(TABLE parcel_rows)) WITH ORDINALITY u (first) ON true",
                 "SELECT c.*, p.kg AS last FROM parcel_rows r, coalesce(r.parcels) c, parcels p",
+                "SELECT u.* FROM parcel_rows, ROWS FROM (unnest(ARRAY[parcels])) u",
+                "SELECT u.* FROM parcel_rows, unnest(ARRAY[7, 8], ARRAY[parcels]) WITH ORDINALITY u",
+                "SELECT u.* FROM parcel_rows, unnest(ARRAY[parcels], ARRAY[NULL, parcels], ARRAY[7], ARRAY[8]) u (a, b, c, d, e)",
+                "SELECT unnest.*, p.kg AS last FROM parcel_rows r, LATERAL ROWS FROM (unnest(ARRAY[r.parcels]), json_each('{\"a\": 1}')), parcels p",
+                "SELECT u.*, (p).kg AS last FROM parcels p, parcel_rows r, unnest(ARRAY[p], ARRAY[7]) u",
+                "SELECT u.*, to_json(p) IS NULL AS is_null FROM parcels p, parcel_rows r, ROWS FROM (generate_series(7, 8), coalesce(r.parcels)) u",
+                "SELECT u.* FROM parcel_rows, (SELECT 1 AS a, 2 AS b) s, unnest(ARRAY[s], ARRAY[parcels]) u",
+                "SELECT (unnest(ARRAY[parcels, NULL])).* FROM parcel_rows",
+                "SELECT generate_series(1, 3) AS n, (unnest(array_agg(p))).* FROM parcels p",
+                "SELECT (unnest(ARRAY[unnest(ARRAY[parcels, NULL]), parcels])).* FROM parcel_rows ORDER BY 2",
                 "SELECT (p).kg FROM (SELECT p, s FROM parcels p, staging s) pair",
                 "SELECT (s).kg FROM (SELECT s, p FROM parcels p, staging s) pair",
                 "SELECT (s).kg FROM (SELECT 5 AS grams, 6 AS kg, 0 AS added) s, parcels WHERE to_json(parcels) IS NOT NULL",
@@ -84,11 +94,17 @@ class ViewRowFieldTest extends ClientTestBase {
         execute("ALTER TABLE parcels DROP COLUMN note");
     }
 
-    @Test
-    void definitionThatCannotListTheFieldsOfAnotherViewDoesNotRestore() throws SQLException {
-        execute(
-                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, ROWS FROM (unnest(ARRAY[parcels])) u",
-                "ALTER TABLE parcels ADD COLUMN added int");
+    /** A repeated subquery or volatile call could return another row for each field. The last text has no fixed column positions. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT (SELECT parcels FROM parcel_rows).*",
+                "SELECT (unnest(ARRAY(TABLE parcel_rows))).*",
+                "SELECT (unnest(ARRAY[CASE WHEN random() < 2 THEN parcels END])).* FROM parcel_rows",
+                "SELECT u.kg, u.grams FROM parcels p, parcel_rows r, unnest(ARRAY[p], ARRAY[r.parcels]) u (a, b)"
+            })
+    void definitionThatCannotListTheFieldsOfAnotherViewDoesNotRestore(String sql) throws SQLException {
+        execute("CREATE VIEW v AS " + sql, "ALTER TABLE parcels ADD COLUMN added int");
 
         assertThat(query("TABLE v")).containsExactly("2|2000");
         assertFails(
@@ -99,7 +115,7 @@ class ViewRowFieldTest extends ClientTestBase {
     @KnownBug(id = "load-43", failure = "the restore")
     void definitionThatListsTheFieldsOfAnotherViewRestores() throws SQLException {
         execute(
-                "CREATE VIEW v AS SELECT u.* FROM parcel_rows, ROWS FROM (unnest(ARRAY[parcels])) u",
+                "CREATE VIEW v AS SELECT (SELECT parcels FROM parcel_rows).*",
                 "ALTER TABLE parcels ADD COLUMN added int");
         String definition = query("SELECT pg_get_viewdef('v')").getFirst();
 
