@@ -129,12 +129,13 @@ public final class Modification implements AutoCloseable {
      */
     public Modification applyWithRestarts(boolean isProfiled, Supplier<Modification> replanner) {
         Modification modification = this;
+        FileLocker locker = new FileLocker(context);
         try {
-            for (int restartCount = 0; !modification.tryApply(isProfiled); restartCount++) {
+            for (int restartCount = 0; !modification.tryApply(isProfiled, locker); restartCount++) {
                 modification.close();
                 context.getScopes().discardScope();
                 if (restartCount == MAX_UNLOCKED_RESTART_COUNT) {
-                    new FileLocker(context).lockTable(modification.table.getId());
+                    locker.lockTable(modification.table.getId());
                 }
                 modification = replanner.get();
             }
@@ -142,11 +143,13 @@ public final class Modification implements AutoCloseable {
         } catch (RuntimeException | Error e) {
             modification.close();
             throw e;
+        } finally {
+            locker.withdrawRetainedRequest();
         }
     }
 
     /** Returns false, and adds no change, if a file with a changed row has left the table. */
-    private boolean tryApply(boolean isProfiled) {
+    private boolean tryApply(boolean isProfiled, FileLocker locker) {
         context.getTransaction().getPendingChanges().checkUsedColumns(scope.committedSnapshot(), rows);
         FileChanges changes = findChanges(isProfiled);
         List<Long> fileIds = changes.listFileIds();
@@ -155,7 +158,7 @@ public final class Modification implements AutoCloseable {
         } else if (changes.hasDuplicates() && statement.isMerge()) {
             throw new NyalaException(SqlState.CARDINALITY_VIOLATION, "MERGE command cannot affect row a second time")
                     .withHint("Ensure that not more than one source row matches any one target row.");
-        } else if (!lockFiles(fileIds)) {
+        } else if (!lockFiles(locker, fileIds)) {
             return false;
         }
         List<Change> fileChanges = writeChangedFiles(changes);
@@ -360,9 +363,9 @@ public final class Modification implements AutoCloseable {
     }
 
     /** No other session sees a file that is not committed, so it needs no lock. */
-    private boolean lockFiles(List<Long> fileIds) {
+    private boolean lockFiles(FileLocker locker, List<Long> fileIds) {
         Set<Long> committedIds = RowDeleter.findPresentIds(scope.committedSnapshot(), table.getId(), fileIds);
-        return committedIds.isEmpty() || new FileLocker(context).lockRows(table.getId(), committedIds);
+        return committedIds.isEmpty() || locker.lockRows(table.getId(), committedIds);
     }
 
     private RewritePlanner createPlanner(FileChanges changes) {

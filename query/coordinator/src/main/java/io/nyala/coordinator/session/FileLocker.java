@@ -9,6 +9,7 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.format.Feature;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
@@ -49,6 +50,9 @@ public final class FileLocker {
     /** Whether the catalog may have a Change.QueueLock or a Change.AwaitLock of the current request. */
     private boolean hasAnnouncedWait;
 
+    /** The write whose request stays in the queue while its statement starts again, or 0. */
+    private long retainedWriteId;
+
     public FileLocker(StatementContext context) {
         this.context = context;
         session = context.getSession();
@@ -79,7 +83,8 @@ public final class FileLocker {
 
     /**
      * Returns false if one of fileIds has left the table. Under REPEATABLE READ, which cannot start again, this locks the files
-     * that compaction has merged them into, for CompactionReversal.
+     * that compaction has merged them into, for CompactionReversal. After false, the request may stay in the queue, so that the next
+     * one takes its position. The caller must therefore end with withdrawRetainedRequest.
      */
     public boolean lockRows(int tableId, Set<Long> fileIds) {
         MetadataSnapshot pinned = context.getTransaction().getPinnedSnapshot();
@@ -97,6 +102,13 @@ public final class FileLocker {
             currentIds = successorIds;
         }
         return true;
+    }
+
+    /** Withdraws a request that lockRows has left in the queue, unless a later one has replaced it. */
+    public void withdrawRetainedRequest() {
+        if (retainedWriteId != 0) {
+            withdrawRequest(retainedWriteId);
+        }
     }
 
     private boolean lockFilesOrTable(int tableId, List<Long> fileIds, int attemptCount) {
@@ -129,11 +141,13 @@ public final class FileLocker {
         boolean mayWithdraw = true;
         try {
             boolean isLocked = awaitLock(lock);
-            mayWithdraw = !isLocked;
+            retainedWriteId = isLocked ? 0 : retainedWriteId;
+            mayWithdraw = !isLocked && retainedWriteId == 0;
             return isLocked;
         } catch (NyalaException e) {
             // The failed request has used up the statement's time for the catalog.
             mayWithdraw = !e.hasKind(ErrorKind.NOT_SERVING);
+            retainedWriteId = mayWithdraw ? retainedWriteId : 0;
             throw e;
         } finally {
             if (mayWithdraw && hasAnnouncedWait) {
@@ -158,6 +172,7 @@ public final class FileLocker {
                 if (!containsFiles(snapshot, lock.tableId(), FileLocks.selectFileIds(lock.fileIds()))) {
                     // The restart must not read an earlier snapshot, which still has the files.
                     session.getFence().recordVersion(snapshot.getVersion());
+                    retainRequest(snapshot, reservation.queuedRequest);
                     return false;
                 }
                 checkedVersion = snapshot.getVersion();
@@ -174,6 +189,7 @@ public final class FileLocker {
             if (!hasAnnouncedWait) {
                 hasAnnouncedWait = true;
                 commitChange(new Change.QueueLock(lock));
+                retainedWriteId = 0;
             } else if (reservation.update(snapshot.getFileLocks())) {
                 commitChange(new Change.QueueLock(reservation.queuedRequest));
                 awaitedWriteId = 0;
@@ -188,8 +204,22 @@ public final class FileLocker {
         }
     }
 
+    /** Leaves queuedRequest in the queue if the table has only lost files whose reservation had expired. */
+    private void retainRequest(MetadataSnapshot snapshot, Change.LockFiles queuedRequest) {
+        if (snapshot.hasFeature(Feature.STABLE_LOCK_QUEUE)
+                && containsFiles(snapshot, queuedRequest.tableId(), FileLocks.selectFileIds(queuedRequest.fileIds()))) {
+            if (awaitedWriteId != 0) {
+                // This removes the Change.AwaitLock: the next execution may not need the file, and so be in no
+                // deadlock.
+                commitChange(new Change.QueueLock(queuedRequest));
+            }
+            retainedWriteId = queuedRequest.writeId();
+        }
+    }
+
     /** A request that cannot be withdrawn ends with its write's next request, or with the transaction. */
     private void withdrawRequest(long writeId) {
+        retainedWriteId = 0;
         try {
             Change change = new Change.AwaitLock(writeId, Change.AwaitLock.NO_HOLDER);
             metadata.commitChanges(List.of(change), List.of(), false, WITHDRAWAL_TIMEOUT);

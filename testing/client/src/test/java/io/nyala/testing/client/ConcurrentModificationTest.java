@@ -4,7 +4,6 @@ import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.testing.harness.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -166,11 +165,26 @@ class ConcurrentModificationTest extends ClientTestBase {
         checkOrderOfWaiters("SELECT 1");
     }
 
-    /** The second waiter may enter the queue only after the first has started again. */
     @Test
-    @KnownBug(id = "commit-1624", failure = "the result of the two waiters", isIntermittent = true)
     void aWaiterKeepsItsPositionAfterAnotherOfItsFilesHasChanged() throws Exception {
         checkOrderOfWaiters("UPDATE t SET n = 5 WHERE id = 3");
+    }
+
+    @Test
+    void aRestartThatNeedsNoLockLeavesTheQueue() throws Exception {
+        execute("BEGIN", "UPDATE t SET n = 1 WHERE id = 1");
+        query(other, "BEGIN");
+        Future<List<String>> update =
+                startBlocked("UPDATE t SET n = n + 10 WHERE (SELECT max(n) FROM t WHERE id = 3) = 0");
+        try (Connection third = openConnection(2, Map.of())) {
+            query(third, "SET lock_timeout = '60s'; UPDATE t SET n = 5 WHERE id = 3");
+            update.get();
+            execute("ROLLBACK");
+
+            query(third, "UPDATE t SET n = 7 WHERE id = 1");
+        }
+        query(other, "COMMIT");
+        assertThat(listRows()).containsExactly("1|7", "2|0", "3|5");
     }
 
     /** @param concurrentSql runs after the reservation of the first waiter has expired */
