@@ -48,7 +48,7 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         READING_POLICIES(42),
         /** The rollups or indexes with name on the tables of the schema objectId, whose kind has the tag secondaryId. */
         TABLE_OBJECT_NAME(43),
-        /** The relations in the schema objectId that the role secondaryId owns, or that have a grant, as one may that it has created and transferred. Needs Feature.DEPENDENT_KEYS. */
+        /** The relations in the schema objectId that the role secondaryId owns, or that have a grant, and its count in TransferCounts. Needs Feature.DEPENDENT_KEYS. */
         OWNED_RELATIONS(50);
 
         private final int tag;

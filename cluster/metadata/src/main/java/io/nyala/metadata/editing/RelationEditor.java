@@ -150,6 +150,9 @@ public record RelationEditor(MutableState state) {
         state.definitions.removeRelation(relation);
         state.definitions.putRelation(
                 copyRelation(relation, change.newSchemaId(), change.newName(), relation.getOwnerId()));
+        if (change.newSchemaId() != relation.getSchemaId()) {
+            TransferCounts.recordMove(state, relation.getSchemaId(), change.newSchemaId());
+        }
     }
 
     public void setOwner(Change.SetOwner change) {
@@ -161,6 +164,9 @@ public record RelationEditor(MutableState state) {
             Relation relation = state.definitions.requireRelation(change.objectId());
             state.definitions.putRelation(
                     copyRelation(relation, relation.getSchemaId(), relation.getName(), change.ownerId()));
+            if (change.ownerId() != relation.getOwnerId()) {
+                TransferCounts.recordTransfer(state, relation.getSchemaId(), relation.getOwnerId());
+            }
         }
     }
 

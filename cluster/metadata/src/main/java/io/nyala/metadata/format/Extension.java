@@ -29,6 +29,8 @@ public enum Extension implements Tagged {
     CLUSTER_RESTORED_WITH_OWN_ID(23),
     /** Written only below feature level 4. */
     CLUSTER_LAST_REMOVAL(24),
+    /** See TransferCounts. */
+    CLUSTER_TRANSFER_COUNTS(25),
     /** The last segment of each worker that system.query_history has. */
     CLUSTER_QUERY_HISTORY_WATERMARKS(50),
     /** The id of the role's resource group. An id that names no group stands for none. */

@@ -9,6 +9,7 @@ import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.dependency.Dependents;
+import io.nyala.metadata.editing.TransferCounts;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Tags;
 import io.nyala.metadata.object.CatalogObject;
@@ -92,13 +93,16 @@ final class DefinitionVerifier {
                         .map(CatalogObject::id)
                         .toList()));
             case OWNED_RELATIONS ->
-                Optional.of(hashFields(snapshot.getRelations().stream()
-                        .filter(relation -> relation.getSchemaId() == objectId
-                                && (relation.getOwnerId() == key.secondaryId()
-                                        || !snapshot.getGrants(relation.getId()).isEmpty()))
-                        .map(Relation::getId)
-                        .sorted()
-                        .toList()));
+                Optional.of(hashFields(
+                        snapshot.getRelations().stream()
+                                .filter(relation -> relation.getSchemaId() == objectId
+                                        && (relation.getOwnerId() == key.secondaryId()
+                                                || !snapshot.getGrants(relation.getId())
+                                                        .isEmpty()))
+                                .map(Relation::getId)
+                                .sorted()
+                                .toList(),
+                        TransferCounts.readCount(snapshot.getClusterExtensions(), objectId, key.secondaryId())));
             case ROLE_ATTRIBUTES ->
                 snapshot.findRole(objectId)
                         .map(role -> hashFields(role.extensions().getValue(Extension.ROLE_ATTRIBUTES)));

@@ -4,7 +4,6 @@ import static io.nyala.testing.client.WireClient.encodeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.testing.harness.Await;
-import io.nyala.testing.harness.KnownBug;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -67,24 +66,32 @@ class DefinitionConflictTest extends ClientTestBase {
         }
     }
 
-    @Test
-    @KnownBug(id = "security-1622", failure = "the privilege on the transferred table")
-    void transferredTableCannotMissBothAGrantOnAllTablesAndNewDefaultPrivileges() throws SQLException {
-        execute("CREATE ROLE @_reader; CREATE ROLE @_owner".replace("@", schemaName));
+    /** @param concurrentSql runs in another session before the COMMIT */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE @.late (id int); ALTER TABLE @.late OWNER TO @_owner | true
+            CREATE VIEW @.late AS SELECT 1; ALTER VIEW @.late OWNER TO @_owner | true
+            CREATE TABLE @_other.late (id int); ALTER TABLE @_other.late OWNER TO @_owner; ALTER TABLE @_other.late SET SCHEMA @ | true
+            CREATE TABLE @_other.late (id int); ALTER TABLE @_other.late OWNER TO @_owner | false
+            SET ROLE @_owner; CREATE TABLE @.late (id int); ALTER TABLE @.late OWNER TO @_reader | false
+            ALTER TABLE @.live OWNER TO admin | false
+            """)
+    void transferredTableCannotMissBothAGrantOnAllTablesAndNewDefaultPrivileges(
+            String concurrentSql, boolean isConflict) throws SQLException {
+        execute("""
+                CREATE ROLE @_reader; CREATE ROLE @_owner SUPERUSER; CREATE SCHEMA @_other;
+                CREATE TABLE transferred (id int); ALTER TABLE transferred OWNER TO @_owner""".replace("@", schemaName));
         execute("BEGIN", """
                 GRANT SELECT ON ALL TABLES IN SCHEMA @ TO @_reader;
                 ALTER DEFAULT PRIVILEGES IN SCHEMA @ GRANT SELECT ON TABLES TO @_reader""".replace("@", schemaName));
-        query(other, "CREATE TABLE late (id int); ALTER TABLE late OWNER TO " + schemaName + "_owner");
-        try {
-            execute("COMMIT");
-        } catch (SQLException e) {
-            assertThat(e.getSQLState()).isEqualTo("40001");
-            return;
-        }
+        cluster.executeSql(1, concurrentSql.replace("@", schemaName));
 
-        assertThat(query("SELECT has_table_privilege('" + schemaName + "_reader', 'late', 'SELECT')"))
-                .as("the privilege on the transferred table")
-                .containsExactly("t");
+        if (isConflict) {
+            assertFails("COMMIT", "40001").hasMessageContaining("the tables and views of schema");
+        } else {
+            execute("COMMIT");
+        }
+        execute("DROP SCHEMA " + schemaName + "_other CASCADE");
     }
 
     @Test
