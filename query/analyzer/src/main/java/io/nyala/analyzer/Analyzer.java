@@ -8,6 +8,7 @@ import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.expression.AsOfBinder;
 import io.nyala.analyzer.expression.ExpressionBinder;
 import io.nyala.analyzer.expression.SqlFunctionBinder;
+import io.nyala.analyzer.query.GainedRowFields;
 import io.nyala.analyzer.query.QueryAnalyzer;
 import io.nyala.analyzer.scope.Clause;
 import io.nyala.analyzer.scope.LiteralBinder;
@@ -104,7 +105,7 @@ public final class Analyzer {
 
     /** Returns the types that the query of view has on this snapshot, whatever the view stores. Checks no privilege. */
     public List<ViewColumnType> deriveViewTypes(ViewMetadata view) {
-        ViewExpansion expansion = new ViewExpansion(view, context);
+        ViewExpansion expansion = GainedRowFields.createExpansion(view, context, List.of());
         StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
         return listColumnTypes(
                 state,
@@ -114,7 +115,7 @@ public final class Analyzer {
 
     /** Like analyzeQuery for the query of view. The result has exactly the types of the view's columns. */
     public AnalyzedQuery analyzeStoredQuery(ViewMetadata view) {
-        ViewExpansion expansion = new ViewExpansion(view, context);
+        ViewExpansion expansion = GainedRowFields.createExpansion(view, context, List.of());
         return runAnalysis(LiteralBinder.NONE, scope -> {
             Scope viewScope = Scope.createRoot(scope.state(), List.of(expansion));
             PlanNode root = expansion
@@ -131,7 +132,7 @@ public final class Analyzer {
 
     /** Returns the plan of view over all rows of its tables. Checks no privilege and applies no policy. */
     public PlanNode planUncheckedView(ViewMetadata view) {
-        ViewExpansion expansion = new ViewExpansion(view, context);
+        ViewExpansion expansion = GainedRowFields.createExpansion(view, context, List.of());
         StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
         return expansion
                 .getLiteralBinder()

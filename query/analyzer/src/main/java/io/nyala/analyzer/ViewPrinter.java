@@ -2,6 +2,7 @@ package io.nyala.analyzer;
 
 import io.nyala.analyzer.ViewTextEditor.Style;
 import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.query.GainedRowFields;
 import io.nyala.analyzer.query.QueryAnalyzer;
 import io.nyala.analyzer.scope.LiteralBinder;
 import io.nyala.analyzer.scope.Namespace.Field;
@@ -62,7 +63,7 @@ public final class ViewPrinter {
     public ViewPrinter(AnalysisContext context, Predicate<Relation> isVisible, ViewMetadata view) {
         this.context = context;
         this.isVisible = isVisible;
-        this.expansion = new ViewExpansion(view, context);
+        this.expansion = GainedRowFields.createExpansion(view, context, List.of());
     }
 
     /** @param namesColumns whether the result columns must have the names of the view's columns */

@@ -30,6 +30,7 @@ import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.PlanNode.Values;
 import io.nyala.vector.type.DataType;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ class AnalyzerTest {
     private static final int SCHEMA_ID = 20_002;
     private static final int TABLE_ID = 20_003;
     private static final int VIEW_ID = 20_004;
+    private static final int DEPOT_ID = 20_010;
     private static final List<String> SEARCH_PATH = List.of("freight", "public");
 
     private MetadataSnapshot snapshot = Snapshots.createEmpty()
@@ -196,14 +198,81 @@ class AnalyzerTest {
                 .isEqualTo(DataType.BIGINT);
     }
 
-    /** Stores a view of one column without ViewBindings.bindsRowFields. */
+    /** No release before 0.6 recorded the fields when a column was added. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT (r).*, fee FROM pairs                                    | false
+            SELECT * FROM (SELECT (r).*, fee FROM pairs) s (a, b, c, d, e)  | false
+            SELECT u.*, fee FROM pairs, unnest(ARRAY[r]) u                  | false
+            SELECT (r).*, fee FROM pairs UNION SELECT *, 1 FROM shipment    | false
+            SELECT (r).*, (d).*, fee FROM pairs                             | false
+            SELECT (d).*, (r).*, fee FROM pairs                             | false
+            SELECT fee, (r).*, (d).* FROM pairs                             | true
+            """)
+    void aViewOfAnEarlierReleaseOmitsTheFieldsThatARowHasGained(String sql, boolean changesBothTables) {
+        ViewMetadata view = createEarlierViewOfPairs(sql);
+        addColumn(TABLE_ID, 5, "cost");
+        addColumn(TABLE_ID, 6, "tax");
+        if (changesBothTables) {
+            addColumn(DEPOT_ID, 2, "capacity");
+        }
+
+        List<DataType> expectedTypes =
+                view.getColumns().stream().map(Column::type).toList();
+        assertThat(createAnalyzer("owner", Parameters.NONE).deriveViewTypes(view))
+                .extracting(Analyzer.ViewColumnType::type)
+                .isEqualTo(expectedTypes);
+        assertThat(analyzeSql("owner", "TABLE expanded").getResultColumns())
+                .extracting(column -> column.type())
+                .isEqualTo(expectedTypes);
+        PrintedText definition =
+                new ViewPrinter(createContext("owner", Parameters.NONE), _ -> true, view).formatQuery(true);
+        assertThat(definition.problem()).isNull();
+        assertThat(analyzeSql("owner", definition.text()).getResultColumns())
+                .extracting(column -> column.type())
+                .as(definition.text())
+                .isEqualTo(expectedTypes);
+    }
+
+    @Test
+    void aViewOfAnEarlierReleaseFailsIfItsGainedFieldsAreAmbiguous() {
+        createEarlierViewOfPairs("SELECT * FROM (SELECT (r).*, (d).* FROM pairs) s (a, b, c, d, e)");
+        addColumn(TABLE_ID, 5, "cost");
+
+        assertThat(catchError("owner", "TABLE expanded").getSqlState())
+                .isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    }
+
+    private ViewMetadata createEarlierViewOfPairs(String sql) {
+        snapshot = snapshot.withUncommitted(List.of(new Change.CreateTable(
+                DEPOT_ID,
+                SCHEMA_ID,
+                "depot",
+                OWNER_ID,
+                List.of(new Column(1, "city", DataType.TEXT, false)),
+                List.of())));
+        createEarlierView(VIEW_ID, "pairs", "SELECT shipment AS r, depot AS d, 5 AS fee FROM shipment, depot");
+        createEarlierView(VIEW_ID + 1, "expanded", sql);
+        return (ViewMetadata) snapshot.findRelation(VIEW_ID + 1).orElseThrow();
+    }
+
+    private void addColumn(int tableId, int columnId, String name) {
+        snapshot = snapshot.withUncommitted(
+                List.of(new Change.AddColumn(tableId, columnId, name, DataType.SMALLINT, false)));
+    }
+
+    /** Stores a view without ViewBindings.bindsRowFields. */
     private void createEarlierView(int viewId, String name, String sql) {
         Analyzer.AnalyzedView view = createAnalyzer("owner", Parameters.NONE).analyzeView(SqlParser.parseQuery(sql));
         ViewBindings bindings = view.bindings();
-        AnalyzedQuery.ResultColumn column = view.query().columns().getFirst();
+        List<Column> columns = new ArrayList<>();
+        for (ResultColumn column : view.query().columns()) {
+            columns.add(new Column(
+                    columns.size() + 1, column.name(), column.column().type(), false));
+        }
         ViewDefinition definition = new ViewDefinition(
                 sql,
-                List.of(new Column(1, column.name(), column.column().type(), false)),
+                columns,
                 SEARCH_PATH,
                 view.query().dependencies(),
                 Extensions.EMPTY.withValue(
@@ -253,8 +322,12 @@ class AnalyzerTest {
     }
 
     private Analyzer createAnalyzer(String userName, Parameters parameters) {
+        return new Analyzer(createContext(userName, parameters));
+    }
+
+    private AnalysisContext createContext(String userName, Parameters parameters) {
         EvaluationContext evaluationContext = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
-        return new Analyzer(new AnalysisContext(
-                snapshot, SEARCH_PATH, userName, (_, _) -> null, evaluationContext, parameters, new ColumnAllocator()));
+        return new AnalysisContext(
+                snapshot, SEARCH_PATH, userName, (_, _) -> null, evaluationContext, parameters, new ColumnAllocator());
     }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param functionIdsByName the SQL functions that the text calls, by their names as written. A call that the rule of
  *     release 0.5 would not resolve to its function also has an entry under its name with the types of its arguments.
  *     FunctionCalls reads them too
- * @param rowRelations without bindsRowFields, the columns that a relation had before its first renamed or dropped one
+ * @param rowRelations without bindsRowFields, the columns that a relation had before its first added, renamed or dropped one
  */
 public record ViewBindings(
         List<BoundRelation> relations,

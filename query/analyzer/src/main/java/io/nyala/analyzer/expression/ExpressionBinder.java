@@ -381,7 +381,7 @@ public final class ExpressionBinder {
                     .filter(field -> access.fieldName() == null || field.name().equals(access.fieldName()))
                     .forEach(field -> scope.state().recordRowFieldUse(requireNonNull(field.origin())));
         } else {
-            knownFields = scope.views().getLast().bindRecordFields(relationRow, fields);
+            knownFields = scope.views().getLast().bindRecordFields(relationRow, fields, access.fieldName() == null);
         }
         // As in PostgreSQL, (p).kg means p.kg, although the value of p ignores its column aliases.
         List<Field> itemFields = item == null ? List.of() : findItemFields(item, knownFields);

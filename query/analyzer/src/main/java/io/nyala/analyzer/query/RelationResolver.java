@@ -288,7 +288,7 @@ public final class RelationResolver {
                             + AnalyzerLimits.MAX_VIEW_DEPTH + " levels deep");
         }
         List<ViewExpansion> views = new ArrayList<>(scope.views());
-        views.add(new ViewExpansion(nestedView, context));
+        views.add(GainedRowFields.createExpansion(nestedView, context, scope.views()));
         Scope viewScope = Scope.createRoot(scope.state(), views);
         try {
             QueryPlan plan = QueryAnalyzer.analyzeQuery(
@@ -311,7 +311,7 @@ public final class RelationResolver {
         }
     }
 
-    private static boolean containsRecord(DataType type) {
+    static boolean containsRecord(DataType type) {
         return type.kind() == TypeKind.RECORD || type.children().stream().anyMatch(RelationResolver::containsRecord);
     }
 }

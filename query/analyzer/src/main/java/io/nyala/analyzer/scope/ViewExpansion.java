@@ -15,15 +15,29 @@ import java.util.stream.Stream;
 
 /** One reference to a view, while its text is being analyzed. */
 public final class ViewExpansion {
+    /** Tells how many of the last fields of a relation's row an asterisk did not have when the view was defined. */
+    public interface GainedFieldCounter {
+        GainedFieldCounter NONE = (_, _) -> 0;
+
+        int countFields(int relationId, List<Field> fields);
+    }
+
     private final ViewMetadata view;
     private final ViewBindings bindings;
     private final LiteralBinder literalBinder;
+    private final GainedFieldCounter gainedFieldCounter;
 
     /** The relations whose whole row the text has used so far. Their bindings have all columns that the text knows. */
     private final Set<Integer> wholeRowRelationIds = new HashSet<>();
 
     public ViewExpansion(ViewMetadata view, AnalysisContext context) {
+        this(view, context, GainedFieldCounter.NONE);
+    }
+
+    /** @param gainedFieldCounter asked only about the rows of other views, and only without ViewBindings.bindsRowFields */
+    public ViewExpansion(ViewMetadata view, AnalysisContext context, GainedFieldCounter gainedFieldCounter) {
         this.view = view;
+        this.gainedFieldCounter = gainedFieldCounter;
         this.bindings = ViewBindings.readBindings(context.snapshot(), view);
         this.literalBinder = LiteralBinder.createForView(view, bindings, context);
     }
@@ -92,14 +106,16 @@ public final class ViewExpansion {
     }
 
     /** Like bindRelationFields for the fields of a whole row. They are unchanged if the view has no record of them. */
-    public List<Field> bindRecordFields(RelationRows.RelationRow row, List<Field> currentFields) {
-        return (bindings.bindsRowFields() || wholeRowRelationIds.contains(row.relationId())
-                        ? bindings.relations()
-                        : bindings.rowRelations())
+    public List<Field> bindRecordFields(RelationRows.RelationRow row, List<Field> currentFields, boolean isAsterisk) {
+        boolean isRecorded = bindings.bindsRowFields() || wholeRowRelationIds.contains(row.relationId());
+        List<Field> fields = (isRecorded ? bindings.relations() : bindings.rowRelations())
                 .stream()
                         .filter(relation -> relation.relationId() == row.relationId())
                         .findFirst()
                         .map(relation -> bindRelationFields(relation, currentFields))
                         .orElse(currentFields);
+        return isRecorded || !isAsterisk
+                ? fields
+                : fields.subList(0, fields.size() - gainedFieldCounter.countFields(row.relationId(), fields));
     }
 }

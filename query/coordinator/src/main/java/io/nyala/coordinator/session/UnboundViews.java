@@ -20,14 +20,14 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Upgrades the views that earlier releases stored as text alone or without their row fields, which a rename would break. */
+/** Upgrades the views that earlier releases stored as text alone or without their row fields, which a rename or a new column would break. */
 final class UnboundViews {
     private UnboundViews() {}
 
-    /** Returns changes, preceded by those that bind the names which they remove in the views that lack a record of them. */
+    /** Returns changes, preceded by those that bind the names which they change in the views that lack a record of them. */
     static List<? extends Change> bindBeforeRenames(
             Supplier<MetadataSnapshot> snapshotSupplier, List<? extends Change> changes) {
-        if (changes.stream().noneMatch(change -> isRename(change) || removesColumnName(change))) {
+        if (changes.stream().noneMatch(change -> isRename(change) || changesColumnNames(change))) {
             return changes;
         }
         MetadataSnapshot snapshot = snapshotSupplier.get();
@@ -42,7 +42,7 @@ final class UnboundViews {
             }
         }
         for (Change change : changes) {
-            findRelationWithRemovedName(snapshot, change).ifPresent(relation -> {
+            findRelationWithChangedNames(snapshot, change).ifPresent(relation -> {
                 for (ViewMetadata view : listIndirectReaders(views, relation.getId())) {
                     ViewBindings bindings = Objects.requireNonNullElseGet(
                             bindingsByViewId.get(view.getId()), () -> ViewBindings.readBindings(snapshot, view));
@@ -63,12 +63,14 @@ final class UnboundViews {
         return allChanges;
     }
 
-    private static Optional<Relation> findRelationWithRemovedName(MetadataSnapshot snapshot, Change change) {
-        return removesColumnName(change) ? snapshot.findRelation(ChangeTargets.getObjectId(change)) : Optional.empty();
+    private static Optional<Relation> findRelationWithChangedNames(MetadataSnapshot snapshot, Change change) {
+        return changesColumnNames(change) ? snapshot.findRelation(ChangeTargets.getObjectId(change)) : Optional.empty();
     }
 
-    private static boolean removesColumnName(Change change) {
-        return change instanceof Change.RenameColumn || change instanceof Change.DropColumn;
+    private static boolean changesColumnNames(Change change) {
+        return change instanceof Change.RenameColumn
+                || change instanceof Change.DropColumn
+                || change instanceof Change.AddColumn;
     }
 
     /** Returns the views that read relationId through another view, which may return its whole row. */

@@ -1,0 +1,61 @@
+package io.nyala.coordinator.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.access.Role;
+import io.nyala.metadata.column.Column;
+import io.nyala.metadata.relation.ViewDefinition;
+import io.nyala.metadata.relation.ViewMetadata;
+import io.nyala.metadata.state.Snapshots;
+import io.nyala.vector.type.DataType;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class UnboundViewsTest {
+    private static final int OWNER_ID = 20_000;
+    private static final int SCHEMA_ID = 20_001;
+    private static final int TABLE_ID = 20_002;
+    private static final int INNER_VIEW_ID = 20_003;
+    private static final int OUTER_VIEW_ID = 20_004;
+    private static final List<Column> COLUMNS = List.of(new Column(1, "kg", DataType.INTEGER, false));
+
+    @Test
+    void firstAddedColumnRecordsTheFormerFieldsInAnIndirectReader() {
+        MetadataSnapshot snapshot = Snapshots.createEmpty()
+                .withUncommitted(List.of(
+                        new Change.CreateRole(new Role(OWNER_ID, "owner", false, true, null, List.of())),
+                        new Change.CreateSchema(SCHEMA_ID, "freight", OWNER_ID),
+                        new Change.CreateTable(TABLE_ID, SCHEMA_ID, "parcels", OWNER_ID, COLUMNS, List.of()),
+                        createView(INNER_VIEW_ID, "inner_view", "parcels", TABLE_ID),
+                        createView(OUTER_VIEW_ID, "outer_view", "inner_view", INNER_VIEW_ID)));
+
+        snapshot = addColumn(addColumn(snapshot, 2, "cost"), 3, "tax");
+
+        assertThat(ViewBindings.readBindings(snapshot, (ViewMetadata)
+                                snapshot.findRelation(OUTER_VIEW_ID).orElseThrow())
+                        .rowRelations())
+                .containsExactly(new ViewBindings.BoundRelation(TABLE_ID, "", "", Map.of(1, "kg")));
+    }
+
+    private static MetadataSnapshot addColumn(MetadataSnapshot snapshot, int columnId, String name) {
+        return snapshot.withUncommitted(List.copyOf(UnboundViews.bindBeforeRenames(
+                () -> snapshot, List.of(new Change.AddColumn(TABLE_ID, columnId, name, DataType.INTEGER, false)))));
+    }
+
+    private static Change createView(int viewId, String name, String sourceName, int sourceId) {
+        return new Change.CreateView(
+                viewId,
+                SCHEMA_ID,
+                name,
+                OWNER_ID,
+                new ViewDefinition(
+                        "SELECT kg FROM " + sourceName,
+                        COLUMNS,
+                        List.of("freight"),
+                        List.of(new ViewDefinition.Dependency(sourceId, List.of(1)))));
+    }
+}
