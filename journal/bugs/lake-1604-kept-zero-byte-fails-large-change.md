@@ -10,4 +10,4 @@
 
 **Cost.** Not measured. A statement with that error passes its changed rows through the coordinator, within the limit of a result's size (16 GiB at most). So does one that assigns invalid text, before it fails.
 
-**Test.** `ForeignValuesTest.storedZeroByteFailsNoChangeThatKeepsIt`, whose four cases failed before. It stores its zero byte with `set_config` in a query of the external table, and `current_setting` in a later write. The validation of lake-1464 does not cover that path.
+**Test.** `UnvalidatedValuesTest.storedZeroByteFailsNoChangeThatKeepsIt`, whose four cases failed before. It writes its zero byte into an imported replica, in a way that keeps the checksum, since [no statement stores one](lake-1822-zero-byte-in-a-setting.md).

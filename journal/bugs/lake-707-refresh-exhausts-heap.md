@@ -15,7 +15,15 @@
 | Iceberg, 400 columns, 142,000 files; 260,000 files | 54 s; 54000 after 23 s |
 | A tree of 140,000 files; of 700,000 | 74 s; 54000 after 26 s |
 | 128 footers of 3.4 MB, and then seven scans at once | 54 s; all right |
-| 1,280 footers of 4.6 MB | 333 s, and 198 s for a scan. Such footers are parsed one at a time, so a `statement_timeout` of 120 s ends it. No other session was measured in that run |
+| 1,280 footers of 4.6 MB, with 400 columns | 340 s, and 207 s for a scan with the right sums. Such footers are parsed one at a time, so a `statement_timeout` of 120 s ends it |
+
+The last row is one run on three cores that builds shared, at a load of 60 to 90. The heap was never full, and three other sessions had no error:
+
+| Session | Runs, median and maximum during the refresh | During the scan |
+|---|---|---|
+| A sum over a native table | 973, 27 ms, 0.67 s | 642, 12 ms, 0.43 s |
+| An `INSERT` | 801, 95 ms, 0.84 s | 558, 60 ms, 0.68 s |
+| A refresh of another external table with one new file, and its scan | 102, 288 ms, 1.29 s | 65, 179 ms, 0.38 s |
 
 **Test.** `ForeignValuesTest.largeFootersFitTheHeap` and `IcebergEntriesTest.metricsOfAWideTableFitTheHeap` failed before the fix. `AddedFileReservationTest` covers the limit. One of the two cases of `ColdScanTest.keepsFewFilesWithLargeFootersOpen` failed without the budget of a scan. No test covers the sharing of evicted footers.
 

@@ -33,7 +33,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
@@ -82,7 +81,7 @@ final class DeletedRows {
     }
 
     /** @param object the task's data file */
-    RoaringBitmap computeBitmap(FileScanTask task, ObjectInfo object) {
+    RoaringBitmap computeBitmap(FileTask task, ObjectInfo object) {
         RoaringBitmap bitmap = new RoaringBitmap();
         Map<Set<Integer>, List<DeleteFile>> equalityDeletes = new HashMap<>();
         for (DeleteFile file : task.deletes()) {
@@ -129,7 +128,7 @@ final class DeletedRows {
 
     /** Reads the key columns of the data file once for as many of files as fit in memory. */
     private void addEqualRows(
-            FileScanTask task,
+            FileTask task,
             ObjectInfo object,
             List<Types.NestedField> columns,
             List<DeleteFile> files,

@@ -108,6 +108,15 @@ final class IcebergFiles {
         return valuesByFieldId;
     }
 
+    /** Whether an identity partition of file gives the field with fieldId a value that findDefault truncates. */
+    static boolean hasTruncatedIdentity(ContentFile<?> file, PartitionSpec spec, int fieldId) {
+        int index = findIdentityIndex(spec, fieldId);
+        return index >= 0
+                && IcebergTypes.hasNanoseconds(
+                        spec.partitionType().fields().get(index).type(),
+                        file.partition().get(index, Object.class));
+    }
+
     private static boolean precedesCommonCalendar(Type.TypeID typeId, @Nullable Object minimum) {
         return minimum instanceof Long number
                 && (typeId == Type.TypeID.DATE

@@ -56,6 +56,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SortField;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.TableScan;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
@@ -145,8 +146,7 @@ public final class IcebergSource implements TableSource {
             DataType type = IcebergTypes.convertType(field);
             if (IcebergTypes.hasNanoseconds(field.type(), field.initialDefault())
                     && !definition.isEnabled(ExternalDefinition.ALLOW_ROUNDING)) {
-                throw new InexactValueException(
-                        "the default of column \"" + name + "\" has nanoseconds, and SQL types hold only microseconds");
+                throw createNanosecondError("the default", name);
             }
             Optional<Column> existing = table == null
                     ? Optional.empty()
@@ -213,7 +213,7 @@ public final class IcebergSource implements TableSource {
         List<AddedFile> addedFiles = new ArrayList<>();
         Set<String> manifestPaths = new HashSet<>();
         forEachRound(tasks -> {
-            List<FileScanTask> newTasks = tasks.stream()
+            List<FileTask> newTasks = tasks.stream()
                     .filter(task -> !tryMatchFile(task, table, unmatchedFiles))
                     .toList();
             newTasks.forEach(task -> manifestPaths.add(task.file().manifestLocation()));
@@ -279,7 +279,11 @@ public final class IcebergSource implements TableSource {
                 file,
                 metadata.spec(file.specId()),
                 Objects.requireNonNull(fieldsByColumnId.get(column.id())),
-                nameMapping.asMappedFields().size() > 0);
+                mayBeMigrated());
+    }
+
+    private boolean mayBeMigrated() {
+        return nameMapping.asMappedFields().size() > 0;
     }
 
     /**
@@ -311,8 +315,7 @@ public final class IcebergSource implements TableSource {
     }
 
     /** Removes the entry of task from unmatchedFiles if it is current. A file that predates a column need not map it, unless the name mapping may find that column in it. */
-    private boolean tryMatchFile(
-            FileScanTask task, TableMetadata table, Map<EntryKey, Deque<DataFile>> unmatchedFiles) {
+    private boolean tryMatchFile(FileTask task, TableMetadata table, Map<EntryKey, Deque<DataFile>> unmatchedFiles) {
         Deque<DataFile> files = unmatchedFiles.get(getKey(task));
         if (files == null || files.isEmpty()) {
             return false;
@@ -333,13 +336,16 @@ public final class IcebergSource implements TableSource {
     }
 
     /** Returns the file without bounds, or nothing if its rows are all deleted. */
-    private Optional<AddedFile> describeFile(FileScanTask task, DeletedRows deletedRows) {
+    private Optional<AddedFile> describeFile(FileTask task, DeletedRows deletedRows) {
         IcebergFiles.checkReadable(task.file(), FileFormat.PARQUET);
         ObjectInfo object = IcebergFiles.getObject(context.getStores(), task.file());
         long rowCount = task.file().recordCount();
         RoaringBitmap bitmap = deletedRows.computeBitmap(task, object);
         if (bitmap.getLongCardinality() == rowCount) {
             return Optional.empty();
+        }
+        if (!definition.isEnabled(ExternalDefinition.ALLOW_ROUNDING)) {
+            checkIdentities(task, object);
         }
         EntryKey key = getKey(task);
         return Optional.of(new AddedFile(
@@ -352,17 +358,57 @@ public final class IcebergSource implements TableSource {
                 bitmap));
     }
 
-    private void forEachRound(Consumer<List<FileScanTask>> action) {
+    /** Throws if only the partition of task supplies a value with nanoseconds. A scan refuses those that the file stores. */
+    private void checkIdentities(FileTask task, ObjectInfo object) {
+        for (PartitionField partitionField : task.spec().fields()) {
+            int fieldId = partitionField.sourceId();
+            if (!IcebergFiles.hasTruncatedIdentity(task.file(), task.spec(), fieldId)) {
+                continue;
+            }
+            fieldsByColumnId.forEach((columnId, column) -> {
+                if (Types.StructType.of(column).asSchema().findField(fieldId) == null) {
+                    return;
+                }
+                ColumnMapping mapping = getMapping(task.spec());
+                context.readFile(
+                        object,
+                        file -> ReadOptions.resolveColumn(
+                                        file.footer().schema(),
+                                        mapping.findName(columnId),
+                                        mapping.findReadOptions(columnId),
+                                        missingId -> {
+                                            if (missingId == fieldId) {
+                                                throw createNanosecondError(
+                                                        "the partition value",
+                                                        metadata.schema().findColumnName(fieldId));
+                                            }
+                                            return null;
+                                        })
+                                != null);
+            });
+        }
+    }
+
+    private static InexactValueException createNanosecondError(String valueName, String columnName) {
+        return new InexactValueException("%s of column \"%s\" has nanoseconds, and SQL types hold only microseconds"
+                .formatted(valueName, columnName));
+    }
+
+    private void forEachRound(Consumer<List<FileTask>> action) {
         ExecutorService executor =
                 ThreadPools.createOnDemandPool("iceberg-plan", MANIFEST_THREAD_COUNT, ThreadPools.LOAD_PRIORITY);
         IcebergErrors.readMetadata(metadata.location(), () -> {
-            BaseTable table = new BaseTable(
-                    new StaticTableOperations(metadata, new StoreFileIo(context.getStores()), null),
-                    metadata.location(),
-                    _ -> {});
-            try (CloseableIterable<FileScanTask> tasks =
-                    table.newScan().planWith(executor).planFiles()) {
+            StoreFileIo io = new StoreFileIo(context.getStores());
+            EqualityDeleteIndex index =
+                    new EqualityDeleteIndex(metadata, io, mayBeMigrated(), context.cancellationCheck());
+            TableScan scan = new BaseTable(new StaticTableOperations(metadata, io, null), metadata.location(), _ -> {})
+                    .newScan();
+            if (!index.listKeyNames().isEmpty()) {
+                scan = scan.includeColumnStats(index.listKeyNames());
+            }
+            try (CloseableIterable<FileScanTask> tasks = scan.planWith(executor).planFiles()) {
                 StreamSupport.stream(tasks.spliterator(), false)
+                        .map(index::createTask)
                         .gather(Gatherers.windowFixed(TASKS_PER_ROUND))
                         .forEach(round -> {
                             context.cancellationCheck().run();
@@ -404,7 +450,7 @@ public final class IcebergSource implements TableSource {
         return new ColumnMapping(names);
     }
 
-    private EntryKey getKey(FileScanTask task) {
+    private EntryKey getKey(FileTask task) {
         Map<Integer, Object> defaults = new HashMap<>();
         fieldsByColumnId.forEach((columnId, field) ->
                 defaults.compute(columnId, (_, _) -> IcebergFiles.findDefault(task.file(), task.spec(), field)));

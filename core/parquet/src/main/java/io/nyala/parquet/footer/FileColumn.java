@@ -86,6 +86,14 @@ public sealed interface FileColumn {
             };
         }
 
+        /** Returns this column, with 200 in place of -56 in an unsigned 8-bit integer, and likewise for 16 bits. */
+        default Supported maskSignExtension() {
+            return replaceScalars(leaf ->
+                    leaf.scalar.format == PhysicalFormat.UNSIGNED_8 || leaf.scalar.format == PhysicalFormat.UNSIGNED_16
+                            ? leaf.scalar.withFormat(PhysicalFormat.MASKED_UNSIGNED, leaf.scalar.type)
+                            : leaf.scalar);
+        }
+
         /** Returns a field of this struct, or this list or map with that field in place of each struct. */
         default Supported selectField(String fieldName) {
             return switch (this) {

@@ -4,9 +4,11 @@ package io.nyala.parquet.footer;
 public enum PhysicalFormat {
     /** No conversion is needed. */
     NATIVE,
-    /** An INT32 of which some Java writers extend the sign. */
+    /** An INT32 of which some Java writers extend the sign. Such a value is read as negative, as release 0.5 has imported it. */
     UNSIGNED_8,
     UNSIGNED_16,
+    /** One of the two above, without the bits of an extended sign. */
+    MASKED_UNSIGNED,
     UNSIGNED_32,
     UNSIGNED_64,
     MILLISECONDS,

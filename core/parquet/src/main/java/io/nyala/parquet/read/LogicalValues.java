@@ -63,9 +63,10 @@ final class LogicalValues {
 
     /** Returns the greatest value of an unsigned 8-bit or 16-bit integer, or 0 for another type. */
     static long getUnsignedMaximum(ScalarType scalar) {
-        return scalar.format() == PhysicalFormat.UNSIGNED_8
-                ? 0xFF
-                : scalar.format() == PhysicalFormat.UNSIGNED_16 ? 0xFFFF : 0;
+        return switch (scalar.format()) {
+            case UNSIGNED_8, UNSIGNED_16, MASKED_UNSIGNED -> scalar.type().kind() == TypeKind.SMALLINT ? 0xFF : 0xFFFF;
+            default -> 0;
+        };
     }
 
     private static void checkUnsignedRange(ScalarType scalar, FlatVector physical) {
@@ -106,8 +107,8 @@ final class LogicalValues {
     private static FlatVector decodeFormat(ScalarType scalar, FlatVector physical) {
         DataType type = scalar.type();
         return switch (scalar.format()) {
-            case NATIVE, FIXED_16 -> physical;
-            case UNSIGNED_8, UNSIGNED_16 -> maskIntegers(scalar, (LongVector) physical);
+            case NATIVE, FIXED_16, UNSIGNED_8, UNSIGNED_16 -> physical;
+            case MASKED_UNSIGNED -> maskIntegers(scalar, (LongVector) physical);
             case UNSIGNED_32, MILLISECONDS, NANOSECONDS -> scaleIntegers(scalar, (LongVector) physical);
             case UNSIGNED_64 ->
                 new Int128Vector(((LongVector) physical).values(), new long[physical.size()], null, physical.size());

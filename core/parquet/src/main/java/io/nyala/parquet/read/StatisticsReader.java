@@ -35,6 +35,7 @@ final class StatisticsReader {
             PhysicalFormat.NATIVE,
             PhysicalFormat.UNSIGNED_8,
             PhysicalFormat.UNSIGNED_16,
+            PhysicalFormat.MASKED_UNSIGNED,
             PhysicalFormat.UNSIGNED_32,
             PhysicalFormat.UNSIGNED_64,
             PhysicalFormat.MILLISECONDS,

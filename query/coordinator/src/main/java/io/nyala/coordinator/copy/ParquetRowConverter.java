@@ -61,7 +61,7 @@ final class ParquetRowConverter implements AutoCloseable {
                     ColumnMatcher.matchColumns(footer.schema(), columns, options.coverage());
             matches.replaceAll((column, source) -> {
                 WriterZone zone = footer.origin().findWriterZone(source, column.type());
-                return zone == null ? source : zone.markTimestamps(source);
+                return (zone == null ? source : zone.markTimestamps(source)).maskSignExtension();
             });
             Map<Column, Object> pathValues =
                     PartitionPath.parseValues(assignments, columns, options.coverage(), this::parsePathValue);

@@ -35,8 +35,8 @@ public final class TableInference {
     private final Map<String, TextTypeInference> textTypes = new HashMap<>();
     private final Map<String, String> fullNamesByTruncatedName = new HashMap<>();
 
-    /** For each column, how many of the added schemas and text files are Parquet schemas that give it a type. */
-    private final Map<String, Integer> typedSchemaCounts = new HashMap<>();
+    /** For each column, how many of the added schemas and text files are Parquet schemas that have it. */
+    private final Map<String, Integer> storingSchemaCounts = new HashMap<>();
 
     private int schemaCount;
 
@@ -116,8 +116,8 @@ public final class TableInference {
             type = textType;
         } else if (parquetType != null) {
             // Inference gives text for the notations of arrays, UUIDs and so on, and for codes such as 007.
-            // A code is a number only if every file stores it as one.
-            type = isNumber(parquetType) && typedSchemaCounts.getOrDefault(name, 0) < schemaCount
+            // A code is a number only if every file stores it as one, or with the null type.
+            type = isNumber(parquetType) && storingSchemaCounts.getOrDefault(name, 0) < schemaCount
                     ? DataType.TEXT
                     : parquetType;
         }
@@ -176,10 +176,10 @@ public final class TableInference {
                             + " or the option EXCLUDE_COLUMNS.");
                 }
                 columnNames.add(name);
+                storingSchemaCounts.merge(name, 1, Integer::sum);
                 if (!column.isAlwaysNull()) {
                     DataType type = removeListedFields(name, column.getType(DataType.UNKNOWN));
                     checkFieldTruncation(name + ".", type);
-                    typedSchemaCounts.merge(name, 1, Integer::sum);
                     parquetTypes.merge(name, type, (left, right) -> findCommonType(name, left, right));
                 }
             }

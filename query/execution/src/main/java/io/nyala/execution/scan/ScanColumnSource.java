@@ -82,6 +82,7 @@ final class ScanColumnSource {
             setConstant(split.file().fileId());
             return;
         }
+        validatesRange = split.file().isExternal() && ValueRanges.isLimited(type);
         String name = split.mapping().findName(column.tableColumnId());
         String options = split.mapping().findReadOptions(column.tableColumnId());
         FileColumn.Supported stored = name == null
@@ -98,7 +99,8 @@ final class ScanColumnSource {
         constant = null;
         if (stored != readerColumn && !stored.equals(readerColumn)) {
             formerReadByteCount = getReadByteCount();
-            FileColumn.Supported selected = stored;
+            // The bounds, indexes and keys of a file that release 0.5 has imported hold the unmasked values.
+            FileColumn.Supported selected = split.file().isExternal() ? stored.maskSignExtension() : stored;
             for (String fieldName : column.fieldPath()) {
                 selected = selected.selectField(fieldName);
             }
@@ -106,7 +108,6 @@ final class ScanColumnSource {
             reader.setArrayPool(pool);
             reader.setMaxPageBytes(maxPageBytes);
             readerColumn = stored;
-            validatesRange = split.file().isExternal() && ValueRanges.isLimited(type);
             validatesText = split.file().isExternal()
                     && !selected.getType().equals(type)
                     && type.containsKind(kind -> kind.isCharacter() || kind.isJson());
@@ -125,6 +126,9 @@ final class ScanColumnSource {
     ValueBounds getBounds(RowGroup rowGroup) {
         if (constant == null) {
             return getReader().getBounds(rowGroup);
+        }
+        if (validatesRange && constantValue != null) {
+            return ValueBounds.ofStatistics(type, constantValue, constantValue, false);
         }
         return column.tableColumnId() == SystemColumns.ROW_INDEX
                 ? getRowIndexBounds(0, rowGroup.rowCount()).bounds()
@@ -176,19 +180,25 @@ final class ScanColumnSource {
             return new LongVector(rowIndexes, null, selectedCount);
         }
         if (constant != null) {
+            if (validatesRange && selectedCount > 0) {
+                validateValues(constant);
+            }
             return new ConstantVector(constant, selectedCount);
         }
         Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
         if (validatesValues) {
-            FlatVector flatValues = values.toFlat();
-            try {
-                ValueValidator.validateValues(
-                        new Column(column.tableColumnId(), column.column().name(), type, false), flatValues);
-            } catch (NyalaException e) {
-                throw Objects.requireNonNull(currentSplit).addUrl(e);
-            }
+            validateValues(values.toFlat());
         }
         return values;
+    }
+
+    private void validateValues(FlatVector values) {
+        try {
+            ValueValidator.validateValues(
+                    new Column(column.tableColumnId(), column.column().name(), type, false), values);
+        } catch (NyalaException e) {
+            throw Objects.requireNonNull(currentSplit).addUrl(e);
+        }
     }
 
     long getReadByteCount() {

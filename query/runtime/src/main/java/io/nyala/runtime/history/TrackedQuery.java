@@ -126,6 +126,7 @@ public final class TrackedQuery {
     static QueryInfo.Builder setError(QueryInfo.Builder row, NyalaException error) {
         return row.setState(error.hasKind(ErrorKind.CANCELLATION) ? "canceled" : "failed")
                 .setSqlState(error.getSqlState().getCode())
-                .setErrorMessage(QueryHistory.truncateText(error.getMessage()));
+                // The message may quote an external value. The client also gets a space for its zero byte.
+                .setErrorMessage(QueryHistory.truncateText(error.getMessage()).replace('\0', ' '));
     }
 }

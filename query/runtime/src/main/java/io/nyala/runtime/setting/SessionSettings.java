@@ -172,7 +172,7 @@ public final class SessionSettings {
                     SqlState.PROGRAM_LIMIT_EXCEEDED, "a session can change at most " + MAX_VALUE_COUNT + " parameters");
         }
         String value = text != null ? text : customResetValues.getOrDefault(name.toLowerCase(Locale.ROOT), "");
-        checkLength(name, name + value);
+        checkText(name, name + value);
         putValue(name.toLowerCase(Locale.ROOT), value, isLocal);
     }
 
@@ -250,12 +250,17 @@ public final class SessionSettings {
     }
 
     private static String parseValue(Setting setting, String text) {
-        checkLength(setting.getSqlName(), text);
+        checkText(setting.getSqlName(), text);
         return setting.parseValue(text);
     }
 
-    private static void checkLength(String name, String text) {
-        if (text.length() > MAX_VALUE_LENGTH) {
+    /** Text with a zero byte can come from an external table, through set_config. */
+    private static void checkText(String name, String text) {
+        if (text.indexOf(0) >= 0) {
+            throw new NyalaException(
+                    SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+                    "the name or value of parameter \"" + name + "\" contains a zero byte");
+        } else if (text.length() > MAX_VALUE_LENGTH) {
             throw new NyalaException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "value of parameter \"%s\" exceeds %d characters".formatted(name, MAX_VALUE_LENGTH));

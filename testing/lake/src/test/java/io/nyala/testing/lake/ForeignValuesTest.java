@@ -11,7 +11,6 @@ import io.nyala.external.store.ObjectUrl;
 import io.nyala.parquet.ByteRange;
 import io.nyala.testing.harness.CommandRun;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -19,18 +18,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ConvertedType;
-import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.Statistics;
-import org.apache.parquet.format.Util;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,46 +99,82 @@ class ForeignValuesTest extends LakeTestBase {
                             + formatList(
                                     positions,
                                     position -> position.valueFormat.formatted(value) + " AS " + position.name));
-            Path importedFile = Files.createDirectories(
-                            cluster.getImportDirectory(cluster.getWorkerNames().getFirst())
-                                    .resolve(schemaName))
-                    .resolve("a.parquet");
-            Files.deleteIfExists(importedFile);
-            Files.copy(file, importedFile);
+            copyToImportDirectory(file, "a.parquet");
             String columns =
                     formatList(positions, position -> position.name + " " + position.typeFormat.formatted(type));
             execute("DROP TABLE IF EXISTS e, t; CREATE TABLE t (%s)".formatted(columns));
-            Map<String, ThrowingCallable> actionsByPath = Map.of(
-                    "external table",
-                            () -> execute(formatCreate().replace(" STORED", " (" + columns + ") STORED")
-                                    + "; INSERT INTO t TABLE e"),
-                    "IMPORT FILES", () -> execute("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "'"),
-                    "COPY",
-                            () -> connection
-                                    .unwrap(PGConnection.class)
-                                    .getCopyAPI()
-                                    .copyIn(
-                                            "COPY t FROM STDIN (FORMAT parquet)",
-                                            new ByteArrayInputStream(Files.readAllBytes(file))),
-                    "nyala load",
-                            () -> CommandRun.executeCommand(
-                                            "load", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", file)
-                                    .checkSuccess());
-            actionsByPath.forEach((path, action) -> {
-                if (isRefused) {
-                    assertThatThrownBy(action, "%s", path)
-                            .hasMessageContainingAll(
-                                    path.equals("COPY") ? "" : "a.parquet", "column \"" + positions.getFirst().name)
-                            .matches(error -> !(error instanceof SQLException refusal)
-                                    || expected.endsWith(refusal.getSQLState()));
-                } else {
-                    assertThatCode(action).as(path).doesNotThrowAnyException();
-                }
-            });
+            Map<String, ThrowingCallable> actionsByPath = createActions(" (" + columns + ")", file);
+            actionsByPath.put("COPY", () -> copyFile("COPY t FROM STDIN (FORMAT parquet)", file));
+            checkOutcomes(
+                    actionsByPath,
+                    expected,
+                    path -> List.of(path.equals("COPY") ? "" : "a.parquet", "column \"" + positions.getFirst().name));
             assertThat(queryRows("SELECT unnest(ARRAY[%s]) FROM t"
                             .formatted(formatList(positions, position -> position.access + "::text"))))
                     .isEqualTo(Collections.nCopies(isRefused ? 0 : actionsByPath.size() * positions.size(), expected));
         }
+    }
+
+    /** Each row has the value in a directory's name, the declared type, and the text or SQLSTATE that every path must give. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            -9223372036854775808              | bigint        | -9223372036854775808
+            18446744073709551615              | numeric(20,0) | 18446744073709551615
+            -inf                              | real          | -Infinity
+            5e-324                            | float8        | 5e-324
+            5874897-12-31                     | date          | 5874897-12-31
+            1969-12-31 23%3A59%3A59.999       | timestamp     | 1969-12-31 23:59:59.999
+            24%3A00%3A00                      | time          | 24:00:00
+            1 month 3 ms                      | interval      | 1 mon 00:00:00.003
+            NULL                              | text          | NULL
+            NULL                              | int           | null
+            %5Cxff00                          | bytea         | \\xff00
+            32768                             | smallint      | ERROR 22003
+            1.555                             | numeric(8,2)  | ERROR 22000
+            16777217                          | real          | ERROR 22000
+            5874898-01-01                     | date          | ERROR 22008
+            -infinity                         | timestamp     | ERROR 0A000
+            2026-01-01 00%3A00%3A00.0000005   | timestamp     | ERROR 22000
+            abc                               | varchar(2)    | ERROR 22001
+            a%00                              | text          | ERROR 22021
+            """)
+    void edgeValueOfADirectoryHasOneOutcomeOnEveryPath(String text, String type, String expected) throws Exception {
+        String pathInTree = "k=" + text + "/a.parquet";
+        copyToImportDirectory(writeParquet(directory.resolve(pathInTree), "SELECT 1 AS id"), pathInTree);
+        String definition = " (id int, k " + type + ") PARTITIONED BY (k)";
+        execute("CREATE TABLE t" + definition);
+        Map<String, ThrowingCallable> actionsByPath = createActions(definition, directory);
+        checkOutcomes(actionsByPath, expected, _ -> List.of(text));
+        assertThat(queryRows("SELECT k::text FROM t"))
+                .isEqualTo(Collections.nCopies(expected.startsWith("ERROR ") ? 0 : actionsByPath.size(), expected));
+    }
+
+    /** Returns the actions that fill table t from source: a file or tree in directory, and its copy for imports. */
+    private Map<String, ThrowingCallable> createActions(String definition, Path source) {
+        return new HashMap<>(Map.of(
+                "external table",
+                () -> execute(formatCreate().replace(" STORED", definition + " STORED") + "; INSERT INTO t TABLE e"),
+                "IMPORT FILES",
+                () -> execute("ALTER TABLE t IMPORT FILES FROM '" + schemaName + "'"),
+                "nyala load",
+                () -> CommandRun.executeCommand(
+                                "load", "--url", cluster.getSqlUrl(0), "--table", schemaName + ".t", source)
+                        .checkSuccess()));
+    }
+
+    /** @param messageParts returns, for a key of actionsByPath, what its refusal must contain */
+    private static void checkOutcomes(
+            Map<String, ThrowingCallable> actionsByPath, String expected, Function<String, List<String>> messageParts) {
+        actionsByPath.forEach((path, action) -> {
+            if (expected.startsWith("ERROR ")) {
+                assertThatThrownBy(action, "%s", path)
+                        .hasMessageContainingAll(messageParts.apply(path).toArray(String[]::new))
+                        .matches(error ->
+                                !(error instanceof SQLException refusal) || expected.endsWith(refusal.getSQLState()));
+            } else {
+                assertThatCode(action).as(path).doesNotThrowAnyException();
+            }
+        });
     }
 
     /** psql drops the rest of a line at a zero byte, so the dump of such a value would restore other rows. */
@@ -164,32 +198,16 @@ class ForeignValuesTest extends LakeTestBase {
         assertThat(queryRows("SELECT note FROM t")).containsExactly("é");
     }
 
-    /** Without check_benefits the changed rows are not spooled, as in a change of more than 250,000 rows. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            DELETE FROM t WHERE id IN (SELECT id FROM e WHERE id > 0)                 | 1   | 0
-            UPDATE t SET note = e.name FROM e WHERE e.id = t.id AND e.id > 0          | 100 | 99
-            UPDATE t SET id = -1 FROM e WHERE e.id = t.id AND e.id = 0                | 100 | 0
-            MERGE INTO t USING (SELECT id * 2 + 1 AS id, name FROM e) AS s ON s.id = t.id WHEN MATCHED THEN UPDATE SET note = s.name WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.name) | 150 | 100
-            """)
-    void storedZeroByteFailsNoChangeThatKeepsIt(String statement, int rowCount, int assignedRowCount) throws Exception {
-        writeParquet(
-                directory.resolve("a.parquet"),
-                "SELECT range AS id, 'a' || chr(0) AS note, 'new' AS name FROM range(100)");
+    @Test
+    void zeroByteReachesNoSettingAndNoQueryHistory() throws Exception {
+        writeParquet(directory.resolve("a.parquet"), "SELECT 'a' || chr(0) || 'b' AS note");
         execute(formatCreate());
-        // The setting stores the value as release 0.5 did, without validation.
-        execute("SELECT set_config('test.note', note, false) FROM e WHERE id = 0");
-        execute("""
-                CREATE TABLE t AS SELECT id, CASE WHEN id = 0 THEN current_setting('test.note') ELSE 'old' END AS note
-                FROM generate_series(0, 99) AS id""");
-        execute("SET disabled_optimizer_rules = 'check_benefits'");
-        assertFails("UPDATE t SET note = e.note FROM e WHERE e.id = t.id AND e.id > 0", "22021");
-        execute(statement);
-        execute("RESET disabled_optimizer_rules");
-        assertThat(queryRows("SELECT count(*) FROM t")).containsExactly(Integer.toString(rowCount));
-        assertThat(queryRows("SELECT count(*) FROM t WHERE note = 'new'"))
-                .containsExactly(Integer.toString(assignedRowCount));
-        assertThat(queryRows("SELECT count(*) FROM t WHERE note ~ '\\x00'")).containsExactly("1");
+        for (String arguments : List.of("'test.note', note", "'application_name', note", "concat('test.', note), ''")) {
+            assertFails("SELECT set_config(" + arguments + ", false) FROM e", "22021");
+        }
+        assertFails("SELECT note::int FROM e", "22P02");
+        assertThat(queryRows("SELECT error_message FROM system.queries WHERE text = 'SELECT note::int FROM e'"))
+                .containsExactly("invalid input syntax for type integer: \"a b\"");
     }
 
     private static String formatList(List<Position> positions, Function<Position, String> formatter) {
@@ -271,13 +289,16 @@ class ForeignValuesTest extends LakeTestBase {
 
     @Test
     void signExtendedUnsignedIntegerIsNotNegative() throws Exception {
+        Path file = writeParquet(directory.resolve("a.parquet"), "SELECT (-56)::tinyint AS level");
         editFooter(
-                writeParquet(directory.resolve("a.parquet"), "SELECT (-56)::tinyint AS level"),
-                footer -> footer.getSchema().get(1).setLogicalType(null).setConverted_type(ConvertedType.UINT_8));
+                file, footer -> footer.getSchema().get(1).setLogicalType(null).setConverted_type(ConvertedType.UINT_8));
         execute(formatCreate() + " WITH (allow_rounding = true)");
         assertThat(queryRows("SELECT level FROM e WHERE level = 200")).containsExactly("200");
         assertFails("ALTER EXTERNAL TABLE e SET (allow_rounding = false); TABLE e", "22000")
                 .hasMessageContaining("stored as -56");
+        execute("CREATE TABLE t (level smallint)");
+        copyFile("COPY t FROM STDIN (FORMAT parquet, ALLOW_ROUNDING)", file);
+        assertThat(queryRows("TABLE t")).containsExactly("200");
     }
 
     @Test
@@ -297,6 +318,20 @@ class ForeignValuesTest extends LakeTestBase {
         execute(formatCreate());
         assertThat(queryRows("SELECT k, pg_typeof(k) FROM e ORDER BY id"))
                 .containsExactly("1|" + expectedType, "7|" + expectedType);
+    }
+
+    @Test
+    void keyOfTheNullTypeDoesNotMakeAPaddedNumberText() throws Exception {
+        writeParquet(directory.resolve("k=02/a.parquet"), "SELECT 2 AS k, 1 AS id");
+        editFooter(
+                writeParquet(
+                        directory.resolve("k=__HIVE_DEFAULT_PARTITION__/a.parquet"), "SELECT NULL::int AS k, 2 AS id"),
+                footer -> footer.getSchema()
+                        .get(1)
+                        .setConverted_type(null)
+                        .setLogicalType(LogicalType.UNKNOWN(new NullType())));
+        execute(formatCreate());
+        assertThat(queryRows("SELECT k + 1 FROM e ORDER BY 1")).containsExactly("3", "null");
     }
 
     @ParameterizedTest
@@ -394,25 +429,18 @@ class ForeignValuesTest extends LakeTestBase {
         }
     }
 
+    private void copyFile(String sql, Path file) throws IOException, SQLException {
+        connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn(sql, new ByteArrayInputStream(Files.readAllBytes(file)));
+    }
+
     private String formatCreate() {
         return "CREATE EXTERNAL TABLE e STORED AS PARQUET LOCATION 'file://" + directory + "'";
     }
 
     private void copyResource(String name) throws IOException {
         Files.copy(Path.of("src/test/resources", name + ".parquet"), directory.resolve("a.parquet"));
-    }
-
-    private static void editFooter(Path path, Consumer<FileMetaData> editor) throws IOException {
-        byte[] bytes = Files.readAllBytes(path);
-        ByteBuffer trailer = ByteBuffer.wrap(Arrays.copyOfRange(bytes, bytes.length - 8, bytes.length))
-                .order(ByteOrder.LITTLE_ENDIAN);
-        int footerPosition = bytes.length - 8 - trailer.getInt(0);
-        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerPosition, trailer.getInt(0)));
-        editor.accept(footer);
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        output.write(bytes, 0, footerPosition);
-        Util.writeFileMetaData(footer, output);
-        output.write(trailer.putInt(0, output.size() - footerPosition).array());
-        Files.write(path, output.toByteArray());
     }
 }

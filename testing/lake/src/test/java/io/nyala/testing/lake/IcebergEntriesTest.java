@@ -4,12 +4,17 @@ import static io.nyala.testing.lake.IcebergTables.appendRow;
 import static io.nyala.testing.lake.IcebergTables.createRecord;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,13 +33,19 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a refresh derives from defaults, partitions and metrics, and what it keeps of a table that leaves its namespace. */
@@ -62,6 +73,144 @@ class IcebergEntriesTest extends IcebergTestBase {
                 .commit();
         execute(formatCreate("t"));
         assertThat(queryRows("SELECT id FROM t WHERE b = '" + PARCEL_ID + "'")).containsExactly("1");
+    }
+
+    /** Returns a type, a value in Iceberg's internal representation, and the text or SQLSTATE that it must give. */
+    static Stream<Arguments> listEdgeValues() {
+        return Stream.of(
+                arguments("boolean", false, "false"),
+                arguments("int", Integer.MIN_VALUE, "-2147483648"),
+                arguments("long", Long.MIN_VALUE, "-9223372036854775808"),
+                arguments("float", 0.1f, "0.1"),
+                arguments("double", Double.MIN_VALUE, "5e-324"),
+                arguments("double", -0.0, "-0"),
+                arguments("decimal(5,2)", new BigDecimal("-999.99"), "-999.99"),
+                arguments("decimal(38,0)", new BigDecimal("9".repeat(38)), "9".repeat(38)),
+                arguments("date", 2_145_042_905, "5874897-12-31"),
+                arguments("time", 86_399_999_999L, "23:59:59.999999"),
+                arguments("timestamp", -1L, "1969-12-31 23:59:59.999999"),
+                arguments("timestamp_ns", -1000L, "1969-12-31 23:59:59.999999"),
+                arguments("string", "", ""),
+                arguments("string", "NULL", "NULL"),
+                arguments("uuid", PARCEL_ID, PARCEL_ID.toString()),
+                arguments("binary", ByteBuffer.wrap(new byte[] {-1, 0}), "\\xff00"),
+                arguments("fixed[2]", ByteBuffer.wrap(new byte[] {-1, 0}), "\\xff00"),
+                arguments("string", "a\0", "ERROR 22021"),
+                arguments("date", Integer.MAX_VALUE, "ERROR 22008"),
+                arguments("timestamp", -Long.MAX_VALUE, "ERROR 22008"),
+                arguments("timestamp_ns", 500L, "ERROR 22000"));
+    }
+
+    /** The file lacks the column. Its value is a default, an identity partition, or that of a struct's field. */
+    @ParameterizedTest(name = "{index}: {0} {2}")
+    @MethodSource("listEdgeValues")
+    void edgeValueHasOneOutcomeAsDefaultAndAsPartition(String typeName, Object value, String expected)
+            throws Exception {
+        Type type = Types.fromPrimitiveString(typeName);
+        Path file = writeParquet(directory.resolve("a.parquet"), "SELECT 1 AS id", "FIELD_IDS {id: 1}");
+        Map<String, Types.NestedField> columnsByPosition = Map.of(
+                "initial",
+                optional("v")
+                        .withId(2)
+                        .ofType(type)
+                        .withInitialDefault(createLiteral(type, value))
+                        .build(),
+                "identity",
+                optional(2, "v", type),
+                "nested",
+                optional(2, "v", Types.StructType.of(optional(3, "f", type))));
+        SoftAssertions assertions = new SoftAssertions();
+        for (String position : columnsByPosition.keySet()) {
+            Schema schema = new Schema(optional(1, "id", Types.IntegerType.get()), columnsByPosition.get(position));
+            String path = position.equals("nested") ? "v.f" : "v";
+            PartitionSpec spec = position.equals("initial")
+                    ? PartitionSpec.unpartitioned()
+                    : PartitionSpec.builderFor(schema).identity(path, "part").build();
+            Table table = createTable(position, schema, spec, 3);
+            DataFiles.Builder entry = DataFiles.builder(table.spec())
+                    .withPath(file.toString())
+                    .withFileSizeInBytes(Files.size(file))
+                    .withRecordCount(1);
+            if (spec.isPartitioned()) {
+                entry.withPartition(createRecord(table.spec().partitionType(), value));
+            }
+            table.newAppend().appendFile(entry.build()).commit();
+            String outcome;
+            try {
+                execute(formatCreate(position) + "; CREATE TABLE %1$s_copy AS TABLE %1$s".formatted(position));
+                outcome = String.join(",", queryRows("SELECT %s::text FROM %s_copy".formatted(path, position)));
+                assertions
+                        .assertThat(queryRows("SELECT id FROM %s WHERE %s = '%s'".formatted(position, path, outcome)))
+                        .as(position)
+                        .containsExactly("1");
+            } catch (SQLException e) {
+                outcome = "ERROR " + e.getSQLState();
+                assertions.assertThat(e.getMessage()).as(position).contains("column \"v");
+            }
+            assertions.assertThat(outcome).as(position).isEqualTo(expected);
+        }
+        assertions.assertAll();
+    }
+
+    private static Literal<?> createLiteral(Type type, Object value) {
+        return type.typeId() == Type.TypeID.TIMESTAMP_NANO ? Expressions.nanos((Long) value) : Expressions.lit(value);
+    }
+
+    @Test
+    void partitionValueThatItsTypeLacksFailsNoOtherColumn() throws Exception {
+        Schema schema = new Schema(
+                optional(1, "id", Types.IntegerType.get()), optional(2, "seen", Types.TimestampNanoType.withoutZone()));
+        Table table = createTable(
+                "t", schema, PartitionSpec.builderFor(schema).identity("seen").build(), 3);
+        appendRow(table, 1, LocalDateTime.parse("2026-01-01T00:00:00.0000005"));
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT id FROM t")).containsExactly("1");
+        assertFails("SELECT seen FROM t", "22000");
+    }
+
+    /** The writer orders UUIDs as unsigned, and Iceberg's planner as signed. The bounds of a float omit NaN. */
+    @ParameterizedTest
+    @CsvSource({"uuid, true", "uuid, false", "double, false"})
+    void equalityDeleteAppliesDespiteUnreliableBounds(String typeName, boolean isPartitioned) throws Exception {
+        Schema schema = new Schema(optional(1, "id", Types.fromPrimitiveString(typeName)), SCHEMA.findField("region"));
+        List<?> keys = typeName.equals("uuid") ? List.of(new UUID(1, 1), PARCEL_ID) : List.of(1.0, Double.NaN);
+        Object absentKey = typeName.equals("uuid") ? new UUID(-1, 1) : 2.0;
+        Table table = createTable(
+                "t",
+                schema,
+                isPartitioned
+                        ? PartitionSpec.builderFor(schema).identity("region").build()
+                        : PartitionSpec.unpartitioned(),
+                2);
+        DataFile file = IcebergTables.appendRows(
+                table,
+                keys.stream()
+                        .map(key -> createRecord(schema.asStruct(), key, "north"))
+                        .toList());
+        appendRow(table, keys.getLast(), "south");
+        execute(formatCreate("t"));
+        IcebergTables.deleteEqualRows(table, file.partition(), "id", keys.getLast(), absentKey);
+        appendRow(table, keys.getLast(), "north");
+        execute("REFRESH TABLE t");
+        assertThat(
+                        queryRows(
+                                "SELECT count(*) FILTER (WHERE region = 'north'), count(*) FILTER (WHERE region = 'south') FROM t"))
+                .containsExactly(isPartitioned ? "2|1" : "2|0");
+    }
+
+    @Test
+    void equalityDeleteSkipsOnlyFilesWithValidDisjointBounds() throws Exception {
+        Table table = createTable("t", SCHEMA, PartitionSpec.unpartitioned(), 2);
+        Path inverted = writeParquet(directory.resolve("a.parquet"), "SELECT 5 AS id", "FIELD_IDS {id: 1}");
+        // Only a refresh that prunes this file keeps its row.
+        Path disjoint = Files.copy(inverted, directory.resolve("b.parquet"));
+        table.newAppend()
+                .appendFile(describeFile(inverted, Files.size(inverted), 1, 9, 1))
+                .appendFile(describeFile(disjoint, Files.size(disjoint), 1, 6, 9))
+                .commit();
+        IcebergTables.deleteEqualRows(table, createRecord(table.spec().partitionType()), "id", 5);
+        execute(formatCreate("t"));
+        assertThat(queryRows("SELECT count(*) FROM t")).containsExactly("1");
     }
 
     @Test

@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.LocalCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -18,8 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -110,6 +118,29 @@ abstract class LakeTestBase {
                         path,
                         Arrays.stream(options).map(option -> ", " + option).collect(Collectors.joining())));
         return path;
+    }
+
+    static void editFooter(Path path, Consumer<FileMetaData> editor) throws IOException {
+        byte[] bytes = Files.readAllBytes(path);
+        ByteBuffer trailer = ByteBuffer.wrap(Arrays.copyOfRange(bytes, bytes.length - 8, bytes.length))
+                .order(ByteOrder.LITTLE_ENDIAN);
+        int footerPosition = bytes.length - 8 - trailer.getInt(0);
+        FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, footerPosition, trailer.getInt(0)));
+        editor.accept(footer);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(bytes, 0, footerPosition);
+        Util.writeFileMetaData(footer, output);
+        output.write(trailer.putInt(0, output.size() - footerPosition).array());
+        Files.write(path, output.toByteArray());
+    }
+
+    /** Copies file into the tree that the first worker imports under schemaName. */
+    void copyToImportDirectory(Path file, String pathInTree) throws IOException {
+        Path target = cluster.getImportDirectory(cluster.getWorkerNames().getFirst())
+                .resolve(schemaName)
+                .resolve(pathInTree);
+        Files.createDirectories(target.getParent());
+        Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
     }
 
     static List<String> queryDuckDb(String sql) throws SQLException {
