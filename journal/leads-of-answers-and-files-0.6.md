@@ -22,6 +22,9 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 | Several former names in a name mapping | [lake-1461](bugs/lake-1461-several-former-names.md) |
 | Overloads with two untyped arguments | [answer-1462](bugs/answer-1462-other-overload-than-postgres.md) |
 | Four silent buckets | [lake-1463](bugs/lake-1463-silent-buckets-hold-all-connections.md) |
+| Indexes on unsigned integers that 0.5 imported | [lake-1820](bugs/lake-1820-imported-unsigned-integers-change.md) |
+| `set_config` stores a zero byte | [lake-1822](bugs/lake-1822-zero-byte-in-a-setting.md) |
+| A padded key beside Parquet's null type | [lake-1823](bugs/lake-1823-padded-key-beside-null-type.md) |
 
 ## Fixed earlier
 
@@ -45,6 +48,7 @@ Model testers and reviewers left these leads without a reproduction. A model dev
 |---|---|
 | The restore of a view that names itself in a literal | Run. It fails with 42P01 and names the view. A dump of the same view fails alike on PostgreSQL 15 |
 | A recursive function of 0.5 fails `pg_dump` | Read. Every call of it fails with 54001, and its dump could not restore. The error names it, and its hint now says to drop it |
+| `COPY` narrows types that imports refuse | Run with 22 values as a column, an element and a field. The five that fit were stored exactly, and the others failed. `COPY` rewrites the values; an import keeps the file, so its types must fit, as documented |
 | Two keys named `t_pkey` | Run. A key is found through its table, so `ON CONFLICT ON CONSTRAINT`, `DROP INDEX` of an index with that name, and a dump and restore all work. Numbering the names, as PostgreSQL does, would break scripts that rotate tables and name the key. A restore into PostgreSQL needs distinct names |
 | A materialized view over a dropped view cannot be restored | Run. `UNDROP` refuses it by name, as documented. Views have no history, and binding its query to a new view of the same name would change its meaning |
 | `DROP INDEX` after `CREATE INDEX` on a temporary table | Run. The notice says that no index was created, so `DROP INDEX` fails with 42704, or drops a permanent index of that name. No result depends on an index. `docs/indexes.md` now says that the name stays free |
@@ -79,7 +83,9 @@ It lacked primary keys, rollups and prepared statements, which now have cases of
 
 `RollupEquivalenceTest` takes every storable aggregate through excluded failing rows on native and external tables, and those of `double precision` on an automatic rollup. Its time fields run on declared rollups of both kinds of table, and on no automatic one.
 
-`ForeignValuesTest.edgeValueHasOneOutcomeInEveryPositionAndOnEveryPath` takes 16 values through a column, a field, an element, a map's key and its value, on the four paths. Defaults and partition values have only single cases.
+`ForeignValuesTest.edgeValueHasOneOutcomeInEveryPositionAndOnEveryPath` takes 16 values through a column, a field, an element, a map's key and its value, on the four paths.
+`edgeValueOfADirectoryHasOneOutcomeOnEveryPath` takes 19 directory names through the three paths that read trees. `IcebergEntriesTest` takes 21 values through a default, an identity partition and that of a field, which found [lake-1821](bugs/lake-1821-unchecked-iceberg-constants.md).
+A script with 59 directory names found no wrong value, and two differences that stay: only `nyala load` reads `k=7.0` as an integer, and the error of an external table for an escape such as `%FF` quotes that text, but no path.
 A wider comparison by script found lake-1464 and lake-1465. It also showed a difference that stays: `COPY` converts a value that fits a narrower type, while an import or an external table, which keep the file, refuse that type with 42804.
 
 ## The freight queries that lost a rollup

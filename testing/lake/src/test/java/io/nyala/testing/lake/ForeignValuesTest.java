@@ -9,6 +9,7 @@ import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.parquet.ByteRange;
+import io.nyala.testing.harness.Await;
 import io.nyala.testing.harness.CommandRun;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -206,8 +207,12 @@ class ForeignValuesTest extends LakeTestBase {
             assertFails("SELECT set_config(" + arguments + ", false) FROM e", "22021");
         }
         assertFails("SELECT note::int FROM e", "22P02");
-        assertThat(queryRows("SELECT error_message FROM system.queries WHERE text = 'SELECT note::int FROM e'"))
-                .containsExactly("invalid input syntax for type integer: \"a b\"");
+        String errorQuery =
+                "SELECT error_message FROM system.queries WHERE text = 'SELECT note::int FROM e' AND state = 'failed'";
+        Await.waitUntil(
+                "the failure to be recorded",
+                () -> !cluster.executeSql(0, errorQuery).isEmpty());
+        assertThat(queryRows(errorQuery)).containsExactly("invalid input syntax for type integer: \"a b\"");
     }
 
     private static String formatList(List<Position> positions, Function<Position, String> formatter) {
