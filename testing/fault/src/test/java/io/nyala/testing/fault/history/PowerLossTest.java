@@ -30,14 +30,16 @@ class PowerLossTest {
     private static final String SHUTDOWN_SCRIPT =
             "open(F, '<', $ARGV[0]) && ioctl(F, 0x8004587D, $flags = pack('L', 2)) or die $!";
 
-    private record DiskLoss(String workerName, long startMillis, long endMillis) {
+    /** @param fileName the lost file, or the empty string for any file */
+    private record DiskLoss(String workerName, String fileName, long startMillis, long endMillis) {
         /** Whether event is a read that has met the lost disk, and that max_query_attempts = 1 kept from another replica. */
         boolean explainsEvent(Event event) {
             return event instanceof Event.Read read
                     && read.maxAttemptCount() == 1
                     && read.call().startMillis() <= endMillis
                     && read.call().endMillis() >= startMillis
-                    && String.valueOf(read.call().error()).contains("on worker " + workerName + ": it is missing");
+                    && String.valueOf(read.call().error())
+                            .contains(fileName + " on worker " + workerName + ": it is missing");
         }
     }
 
@@ -66,10 +68,16 @@ class PowerLossTest {
                 for (int round = 0; round < Integer.getInteger("nyala.roundCount", 2); round++) {
                     waitForCommits(nodes);
                     long lossMillis = history.getElapsedMillis();
-                    replaceDisk(nodes, round % 3, root.resolve("cluster/data/lost-" + round));
-                    losses.add(new DiskLoss(
-                            nodes.getWorkerNames().get(round % 3), lossMillis, history.getElapsedMillis()));
+                    Path lostPath = root.resolve("cluster/data/lost-" + round);
+                    replaceDisk(nodes, round % 3, lostPath);
+                    String workerName = nodes.getWorkerNames().get(round % 3);
+                    losses.add(new DiskLoss(workerName, "", lossMillis, history.getElapsedMillis()));
+                    List<String> lostNames = listDataFileNames(lostPath);
                     interruptPower(nodes, history, image, volume);
+
+                    // Until the other workers have confirmed their replicas again, a scan may choose a lost one.
+                    long recoveryMillis = history.getElapsedMillis();
+                    lostNames.forEach(name -> losses.add(new DiskLoss(workerName, name, lossMillis, recoveryMillis)));
                 }
             } finally {
                 workload.stopClients();
@@ -108,6 +116,12 @@ class PowerLossTest {
                                 "SELECT 1 FROM system.disks WHERE state = 'failed' AND path = '" + disk + "'")
                         .isEmpty());
         Files.createDirectory(disk);
+    }
+
+    private static List<String> listDataFileNames(Path disk) throws IOException {
+        try (Stream<Path> paths = Files.list(disk.resolve("files/files"))) {
+            return paths.map(path -> path.getFileName().toString()).toList();
+        }
     }
 
     private static void interruptPower(LocalCluster nodes, HistoryFile history, String image, Path volume)
