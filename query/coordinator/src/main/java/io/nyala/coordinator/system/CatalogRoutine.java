@@ -10,7 +10,6 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.parser.SourceToken;
-import io.nyala.runtime.setting.Setting;
 import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
@@ -179,14 +178,12 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
     private @Nullable String formatSqlBody(CatalogView catalog) {
         String schemaName = getSchemaName(catalog);
         String qualifiedName = schemaName + "." + function.name();
-        if (opensBlockInPsql(schemaName, function.name())
-                && DumpedDefinitions.isDumping(catalog)
-                && !catalog.getEnvironment().settings().isEnabled(Setting.QUOTE_ALL_IDENTIFIERS)) {
+        if (opensBlockInPsql(schemaName, function.name()) && DumpedDefinitions.isDumping(catalog)) {
             throw new NyalaException(
                             SqlState.RESERVED_NAME,
                             "function " + qualifiedName
                                     + " cannot be dumped, because psql takes \"begin\" for a keyword")
-                    .withHint("Pass --quote-all-identifiers to pg_dump.");
+                    .withHint("Rename the schema, or replace the function with one of another name.");
         }
         String body = DumpedDefinitions.getText(catalog, printBody(catalog), "function", qualifiedName);
         return hasReturnBody() ? formatReturn(body) : null;

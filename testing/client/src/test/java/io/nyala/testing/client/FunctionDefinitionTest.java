@@ -114,12 +114,11 @@ class FunctionDefinitionTest extends ClientTestBase {
                 "ALTER SCHEMA %s RENAME TO begin".formatted(schemaName));
         try {
             assertFails("CREATE FUNCTION begin.get_two() RETURNS int RETURN 2", "42939");
-            ProcessResult dump = runClient("", "pg_dump", "--schema=begin");
-            assertThat(dump.exitStatus()).isOne();
-            assertThat(dump.output()).contains("function begin.get_one cannot be dumped");
-            assertThat(runClient("", "pg_dump", "--schema=begin", "--quote-all-identifiers")
-                            .output())
-                    .contains("CREATE FUNCTION \"begin\".\"get_one\"");
+            for (String option : List.of("--no-owner", "--quote-all-identifiers")) {
+                ProcessResult dump = runClient("", "pg_dump", "--schema=begin", option);
+                assertThat(dump.exitStatus()).as(option).isOne();
+                assertThat(dump.output()).contains("function begin.get_one cannot be dumped");
+            }
         } finally {
             execute("ALTER SCHEMA begin RENAME TO " + schemaName);
         }
