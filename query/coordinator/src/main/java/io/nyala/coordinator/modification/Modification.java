@@ -33,6 +33,7 @@ import io.nyala.runtime.spool.ResultSpool;
 import io.nyala.storage.importing.ValueValidator;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,6 +42,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,9 @@ public final class Modification implements AutoCloseable {
     private boolean tryApply(boolean isProfiled, FileLocker locker) {
         context.getTransaction().getPendingChanges().checkUsedColumns(scope.committedSnapshot(), rows);
         FileChanges changes = findChanges(isProfiled);
+        if (spooledRows != null) {
+            validateExternalText(spooledRows, changes);
+        }
         List<Long> fileIds = changes.listFileIds();
         if (changes.hasDuplicates() && statement.upsert() != null) {
             throw KeyChecker.createRepeatedRowError();
@@ -237,29 +242,53 @@ public final class Modification implements AutoCloseable {
                 : Spooling.IF_SMALL;
     }
 
-    /** A write validates text only if its own plan scans an external table, which that of spooled rows does not. */
-    private void validateExternalText(ResultSpool spool) {
-        if (!scansExternalTable()) {
+    /**
+     * A write validates text only if its own plan scans an external table, which that of spooled rows does not. The spool also has
+     * the values that a row keeps, in which release 0.5 may have stored invalid text. So after an error only the others count.
+     */
+    private void validateExternalText(ResultSpool spool, FileChanges changes) {
+        if (!scansExternalTable(analyzedRows)) {
             return;
         }
-        List<Expression.Column> columns = rows.listColumns();
-        spool.readBatches()
-                .forEachRemaining(batch -> rows.valuesByColumnId()
-                        .forEach((columnId, value) -> ValueValidator.validateEncoding(
-                                table.findColumn(columnId).orElseThrow().name(),
-                                value.type(),
-                                batch.getColumn(columns.indexOf(value)))));
+        try {
+            validateText(spool, Plans.mapList(rows.valuesByColumnId().values(), rows.listColumns()::indexOf));
+        } catch (NyalaException e) {
+            if (e.getSqlState() != SqlState.CHARACTER_NOT_IN_REPERTOIRE
+                    || changes.listFileIds().isEmpty()) {
+                throw e;
+            }
+            Plan plan = createPlan(new RewritePlanner(scope, writer, rows).selectChangedText(changes.listFileIds()));
+            try (QueryResult result =
+                    context.getRunner().runPlan(plan, context.getRunner().getRunOptions(true, false))) {
+                validateText(
+                        result.rows(),
+                        IntStream.range(0, rows.valuesByColumnId().size())
+                                .boxed()
+                                .toList());
+            }
+        }
     }
 
-    private boolean scansExternalTable() {
-        return PlanTraversal.findNodes(rows.root(), PlanNode.TableScan.class).stream()
+    /** @param columnIndexes the index in spool of each assigned column */
+    private void validateText(ResultSpool spool, List<Integer> columnIndexes) {
+        spool.readBatches().forEachRemaining(batch -> {
+            Iterator<Integer> indexes = columnIndexes.iterator();
+            rows.valuesByColumnId()
+                    .forEach((columnId, value) -> ValueValidator.validateEncoding(
+                            table.findColumn(columnId).orElseThrow().name(),
+                            value.type(),
+                            batch.getColumn(indexes.next())));
+        });
+    }
+
+    private boolean scansExternalTable(ChangedRows changedRows) {
+        return PlanTraversal.findNodes(changedRows.root(), PlanNode.TableScan.class).stream()
                 .anyMatch(scan -> ScanTableIds.getTable(scope.getSnapshot(), scan.tableId())
                         .isExternal());
     }
 
     /** Makes all later plans read the changed rows from spool. */
     private void useSpooledRows(ResultSpool spool) {
-        validateExternalText(spool);
         rows = rows.withRoot(TableWrites.createScan(
                 "changed rows", rows.listColumns(), spool::readBatches, (double) spool.getRowCount()));
     }
@@ -377,14 +406,14 @@ public final class Modification implements AutoCloseable {
 
     /**
      * Runs a write that also copies stored values. If its plan scans an external table, it validates those too, and release 0.5 may
-     * have stored invalid text. After that error it is repeated with spooled rows, of which only the assigned values are validated.
+     * have stored invalid text. After that error it is repeated with spooled rows, of which only the changed values are validated.
      */
     private WriteResult writeStoredValues(
             FileChanges changes, Function<RewritePlanner, PlanNode> writeFactory, long expectedRowCount) {
         try {
             return runWrite(writeFactory.apply(createPlanner(changes)), expectedRowCount);
         } catch (NyalaException e) {
-            if (e.getSqlState() != SqlState.CHARACTER_NOT_IN_REPERTOIRE || !scansExternalTable()) {
+            if (e.getSqlState() != SqlState.CHARACTER_NOT_IN_REPERTOIRE || !scansExternalTable(rows)) {
                 throw e;
             }
         }
@@ -393,6 +422,7 @@ public final class Modification implements AutoCloseable {
                         context.getRunner().createPlan(scope, rows.root(), rows.listColumns()),
                         context.getRunner().getRunOptions(true, false));
         useSpooledRows(respooledResult.rows());
+        validateExternalText(respooledResult.rows(), changes);
         return runWrite(writeFactory.apply(createPlanner(changes)), expectedRowCount);
     }
 

@@ -145,6 +145,32 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
         return writer.createWrite(scope, input, input.getOutputColumns());
     }
 
+    /**
+     * Returns a query with a column for each of rows.valuesByColumnId, which is NULL unless the new value has text and differs from
+     * the stored one.
+     *
+     * @param fileIds all files with a changed row; not empty
+     */
+    PlanNode selectChangedText(List<Long> fileIds) {
+        MarkedRows marked = markByJoin(JoinKind.RIGHT, fileIds, rows.root());
+        Map<Column, Expression> values = new LinkedHashMap<>();
+        rows.valuesByColumnId().forEach((columnId, newValue) -> {
+            int index = rows.table()
+                    .getColumns()
+                    .indexOf(rows.table().findColumn(columnId).orElseThrow());
+            Expression isChanged = new Comparison(
+                    ComparisonOperator.DISTINCT, marked.scan.outputs().get(index), newValue);
+            Expression nullValue = new Literal(null, newValue.type());
+            addValue(
+                    values,
+                    newValue.name(),
+                    newValue.type().containsKind(kind -> kind.isCharacter() || kind.isJson())
+                            ? new Case(List.of(isChanged), List.of(newValue), nullValue, newValue.type())
+                            : nullValue);
+        });
+        return Plans.createProject(marked.root, values);
+    }
+
     private MarkedRows markByCondition(List<Long> fileIds) {
         Project project = (Project) rows.root();
         TableScan scan = PlanTraversal.findNodes(project, TableScan.class).getFirst();
@@ -158,12 +184,16 @@ record RewritePlanner(SnapshotScope scope, TableWriteRunner writer, ChangedRows 
     }
 
     private MarkedRows markByJoin(JoinKind kind, List<Long> fileIds) {
+        return markByJoin(kind, fileIds, TableScans.selectFiles(rows.root(), rows.fileId(), fileIds));
+    }
+
+    private MarkedRows markByJoin(JoinKind kind, List<Long> fileIds, PlanNode changedRows) {
         TableScan scan = TableScans.createScanWithRowIds(rows.table(), scope.columnAllocator());
         Column fileId = scan.outputs().get(rows.table().getColumns().size());
         PlanNode join = Plans.createJoin(
                 kind,
                 TableScans.selectFiles(scan, fileId, fileIds),
-                TableScans.selectFiles(rows.root(), rows.fileId(), fileIds),
+                changedRows,
                 List.of(
                         new Comparison(ComparisonOperator.EQUAL, fileId, rows.fileId()),
                         new Comparison(ComparisonOperator.EQUAL, scan.outputs().getLast(), rows.rowIndex())));

@@ -400,6 +400,17 @@ class ForeignValuesTest extends LakeTestBase {
         assertThat(queryRows("SELECT sum(price) FROM e")).containsExactly("9000000000003.25");
     }
 
+    @Test
+    void refreshWidensTheColumnOfAViewThatItsTransactionCreatesAgain() throws Exception {
+        writeParquet(directory.resolve("a.parquet"), "SELECT {'lat': 1} AS gps");
+        String createView = "CREATE VIEW v AS SELECT gps.lat FROM e";
+        execute(formatCreate() + "; " + createView);
+        writeParquet(directory.resolve("b.parquet"), "SELECT {'lat': 2, 'alt': 9} AS gps");
+        assertFails("REFRESH TABLE e", "0A000").hasMessageContaining("view v");
+        execute("BEGIN; DROP VIEW v; REFRESH TABLE e; " + createView + "; COMMIT");
+        assertThat(queryRows("TABLE v ORDER BY 1")).containsExactly("1", "2");
+    }
+
     /** Each footer has 40,000 column chunks. */
     @Test
     void largeFootersFitTheHeap() throws Exception {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables with values that release 0.5 has stored, and that every write now refuses. */
 class UnvalidatedValuesTest extends LakeTestBase {
@@ -51,6 +52,36 @@ class UnvalidatedValuesTest extends LakeTestBase {
         assertThat(queryRows("SELECT count(*) FROM t WHERE note = 'new'"))
                 .containsExactly(Integer.toString(assignedRowCount));
         assertThat(queryRows("SELECT count(*) FROM t WHERE note ~ '\\x00'")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "check_benefits"})
+    void mergeValidatesOnlyTheValuesThatItChanges(String disabledRules) throws Exception {
+        writeParquet(
+                directory.resolve("a.parquet"),
+                "SELECT range AS id, 'new' AS note, 'a' || chr(0) AS invalid_note FROM range(4)");
+        execute("CREATE EXTERNAL TABLE e STORED AS PARQUET LOCATION 'file://" + directory + "'");
+        execute("CREATE TABLE t (id bigint PRIMARY KEY, note text, amount int, document json, tags json[])");
+        importUnvalidatedFile("SELECT range AS id, ['a', 'n#~#', 'old'][id + 1] AS note FROM range(3)", "#~#", "#\0#");
+        execute("SET disabled_optimizer_rules = '" + disabledRules + "'");
+        String merge =
+                "MERGE INTO t USING e ON e.id = t.id WHEN MATCHED THEN %s WHEN NOT MATCHED THEN INSERT VALUES (e.id, e.%s, 0, '1', '{2}')";
+        String upsert = "INSERT INTO t SELECT id, %s, 1 FROM e ON CONFLICT (id) DO UPDATE SET amount = excluded.amount";
+        Map<String, String> expectedCountsByStatement = Map.of(
+                merge.formatted("UPDATE SET amount = 1", "note"), "4|1",
+                merge.formatted("UPDATE SET note = coalesce(t.note, e.note)", "note"), "4|1",
+                merge.formatted("DELETE", "note"), "1|0",
+                upsert.formatted("note"), "4|1");
+        for (String statement : expectedCountsByStatement.keySet()) {
+            execute("BEGIN; " + statement);
+            assertThat(queryRows("SELECT count(*), count(*) FILTER (WHERE note ~ '\\x00') FROM t"))
+                    .as(statement)
+                    .containsExactly(expectedCountsByStatement.get(statement));
+            execute("ROLLBACK");
+        }
+        assertFails(merge.formatted("DELETE", "invalid_note"), "22021");
+        assertFails(merge.formatted("UPDATE SET note = e.invalid_note", "note"), "22021");
+        assertFails(upsert.formatted("invalid_note"), "22021");
     }
 
     @Test
