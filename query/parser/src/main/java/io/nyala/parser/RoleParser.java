@@ -104,11 +104,13 @@ final class RoleParser {
         List<Statement.ColumnPrivilege> columnPrivileges = new ArrayList<>();
         List<String> names = parseGrantedNames(tokens, columnPrivileges::add);
         if (!names.isEmpty() && columnPrivileges.isEmpty() && !tokens.isAt("on")) {
-            return new Statement.GrantRoles(
-                    isRevoke,
-                    names,
-                    parseGrantees(tokens, isRevoke),
-                    !isRevoke && tokens.acceptSequence("with", "admin", "option"));
+            List<String> members = parseGrantees(tokens, isRevoke);
+            boolean hasAdminOption = !isRevoke && tokens.acceptSequence("with", "admin", "option");
+            // pg_dumpall writes this clause. A membership records no grantor, and needs the rights of the current role.
+            if (!isRevoke && tokens.acceptSequence("granted", "by")) {
+                tokens.readIdentifier();
+            }
+            return new Statement.GrantRoles(isRevoke, names, members, hasAdminOption);
         }
         tokens.expectTokens("on");
         GrantTarget target = parseTarget(tokens);

@@ -114,6 +114,23 @@ class ToolSupportTest extends ClientTestBase {
     }
 
     @Test
+    void dumpOfRolesRestoresMemberships() throws Exception {
+        execute("""
+                CREATE ROLE @_group; CREATE ROLE @_member LOGIN CONNECTION LIMIT 3 IN ROLE @_group;
+                CREATE ROLE @_manager CREATEROLE; GRANT @_group TO @_manager WITH ADMIN OPTION;
+                ALTER ROLE @_member SET statement_timeout = '5min'""".replace("@", schemaName));
+        List<String> expectedDump = dumpRoles();
+        assertThat(expectedDump).filteredOn(line -> line.startsWith("GRANT")).hasSize(2);
+        execute("DROP ROLE @_member, @_manager, @_group".replace("@", schemaName));
+
+        ProcessResult restore =
+                runClient(String.join("\n", expectedDump), "psql", "--no-psqlrc", "--set=ON_ERROR_STOP=on");
+
+        assertThat(restore.exitStatus()).as(restore.output()).isZero();
+        assertThat(dumpRoles()).containsExactlyInAnyOrderElementsOf(expectedDump);
+    }
+
+    @Test
     void defaultPrivilegesApplyToLaterObjectsOfTheirOwnerAndSchema() throws SQLException {
         String owner = schemaName + "_owner";
         String reader = schemaName + "_reader";
@@ -216,6 +233,16 @@ class ToolSupportTest extends ClientTestBase {
         return new JsonMapper()
                 .readTree(query("EXPLAIN (" + options + ") SELECT n FROM t WHERE part < 2")
                         .getFirst());
+    }
+
+    /** Returns the lines that name a role of this test. */
+    private List<String> dumpRoles() throws Exception {
+        ProcessResult dump = runClient("", "pg_dumpall", "--database=nyala", "--roles-only", "--no-role-passwords");
+        assertThat(dump.exitStatus()).as(dump.output()).isZero();
+        return dump.output()
+                .lines()
+                .filter(line -> line.contains(schemaName + "_"))
+                .toList();
     }
 
     /** Omits the lines with a key that differs for each dump. */
