@@ -231,7 +231,7 @@ public final class Session {
     }
 
     /** Checks the keys of the buffered rows for which no statement has, as part of the last statement. */
-    void checkDeferredKeys() {
+    public void checkDeferredKeys() {
         StatementContext context = new StatementContext(this, "", Parameters.NONE);
         try {
             for (InsertBuffer buffer :

@@ -175,6 +175,22 @@ class ProtocolTest extends ClientTestBase {
     }
 
     @Test
+    void beginChecksTheKeysOfEarlierInserts() throws IOException, SQLException {
+        execute("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        client.sendBytes(encodeMessage('Q', "INSERT INTO t VALUES (1); BEGIN"));
+        assertThat(client.readSummaries('Z')).endsWith("E:23505", "Z:I");
+
+        client.sendBytes(encodeMessage('Q', "INSERT INTO t VALUES (2); BEGIN; SAVEPOINT s"));
+        assertThat(client.readSummaries('Z')).containsExactly("C:INSERT 0 1", "C:BEGIN", "C:SAVEPOINT", "Z:T");
+        client.sendBytes(encodeMessage('Q', "INSERT INTO t VALUES (2)"));
+        assertThat(client.readSummaries('Z')).containsExactly("E:23505", "Z:E");
+        client.sendBytes(encodeMessage('Q', "ROLLBACK TO s; INSERT INTO t VALUES (3); COMMIT"));
+        assertThat(client.readSummaries('Z')).endsWith("C:COMMIT", "Z:I");
+
+        assertThat(query("SELECT id FROM t ORDER BY id")).containsExactly("1", "2", "3");
+    }
+
+    @Test
     void requestsBeforeTerminateComplete() throws IOException, SQLException {
         execute("CREATE TABLE t (n int)");
         client.sendBytes(encodeMessage('Q', "SELECT pg_sleep(0.3); INSERT INTO t VALUES (1)"), encodeMessage('X'));

@@ -25,6 +25,10 @@ public final class TransactionStatements {
                             SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress"));
         }
         setModes(context, begin.modes(), false);
+        if (!context.getTransaction().isBlock() && context.getTransaction().hasChanges()) {
+            // The statements of a block check only their own rows, against the keys that have been checked before.
+            context.getSession().checkDeferredKeys();
+        }
         context.getTransaction().beginBlock();
         return CommandResult.ofTag(begin.isStart() ? "START TRANSACTION" : "BEGIN");
     }
