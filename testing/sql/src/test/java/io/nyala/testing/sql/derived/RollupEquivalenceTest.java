@@ -2,6 +2,7 @@ package io.nyala.testing.sql.derived;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.nyala.function.datetime.DateField;
 import io.nyala.function.library.FunctionFamily;
 import io.nyala.testing.harness.Await;
 import java.nio.file.Files;
@@ -13,8 +14,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 
 /** A query has the same rows and the same SQLSTATE with a rollup as without. */
@@ -50,6 +54,26 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
             "SELECT %s FILTER (WHERE sensor <> 1) FROM readings WHERE is_valid",
             "SELECT %s FROM readings WHERE is_valid AND sensor NOT IN (TABLE faulty_sensors)");
 
+    /**
+     * Makes a table large enough for automatic rollups, with partitions from 3. Few rows are valid, so a scan is cheap, and noise raises
+     * the size limit of a file's groups.
+     */
+    private static final String PADDING_ROWS = """
+            SELECT 0 AS sensor, 3 + i % 16 AS part_number, i % 1001 = 0 AS is_valid, (i::bigint * i % 2147483647)::int AS noise
+            FROM generate_series(1, 4100000) g (i)""";
+
+    /** More than all replicas of the other files, since the advisor drops a rollup that skips most files. */
+    private static final int PADDING_FILE_COUNT = 16;
+
+    /** With more, the definition of an automatic rollup could exceed its size limit. */
+    private static final int MAX_AUTOMATIC_CALL_COUNT = 36;
+
+    private static final Map<DateField, String> IRREGULAR_FIELD_NAMES = Map.of(
+            DateField.DAY_OF_WEEK, "dow",
+            DateField.ISO_DAY_OF_WEEK, "isodow",
+            DateField.DAY_OF_YEAR, "doy",
+            DateField.ISO_YEAR, "isoyear");
+
     @Test
     void everyAggregateIgnoresExcludedRowsOfANativeTable() throws SQLException {
         execute("CREATE TABLE readings PARTITIONED BY (part_number) AS " + READINGS);
@@ -76,15 +100,7 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
 
     @Test
     void everyAggregateIgnoresExcludedRowsOfAnExternalTable() throws Exception {
-        Path directory = Files.createDirectory(externalDirectory.resolve("readings"));
-        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
-                Statement statement = duckDb.createStatement()) {
-            for (int part = 0; part < 3; part++) {
-                statement.execute("COPY (FROM (%s) WHERE part_number = %d) TO '%s/%2$d.parquet'"
-                        .formatted(READINGS, part, directory));
-            }
-        }
-        execute("CREATE EXTERNAL TABLE readings STORED AS PARQUET LOCATION '%s'".formatted(directory.toUri()));
+        createExternalReadings("%d.parquet", READINGS, 3);
         List<String> calls = createRollupOfAllAggregates();
         Await.waitUntil(
                 "the files without failing values are covered",
@@ -92,31 +108,167 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
         checkExcludedRows(calls);
     }
 
-    /** The calls are those of wide_float, for which every sum and moment overflows. The advisor would drop a rollup that skips most files. */
     @Test
     void everyAggregateIgnoresExcludedRowsOfAnAutomaticRollup() throws SQLException {
         execute("CREATE TABLE readings PARTITIONED BY (part_number) AS " + READINGS);
-        String results = createRollupOfAllAggregates().stream()
-                .filter(call -> call.endsWith("(wide_float)"))
-                .map(call -> call + " IS NULL")
-                .collect(Collectors.joining(", "));
+        List<String> allCalls = createRollupOfAllAggregates();
         execute("""
-                DROP ROLLUP totals;
-                INSERT INTO readings (sensor, part_number, is_valid, wide_float) SELECT 0, 3 + i % 8, true, 2 FROM generate_series(1, 4100000) i""");
-        String sql = "SELECT " + results
-                + " FROM readings WHERE is_valid AND sensor IN (SELECT 1 - sensor FROM faulty_sensors)";
-        createAutomaticRollup(sql);
-        Await.waitUntil("a file is covered", () -> {
+                DROP ROLLUP totals; ALTER TABLE readings ADD COLUMN noise int;
+                INSERT INTO readings (sensor, part_number, is_valid, noise, wide_float, narrow_float, wide_decimal, wide_integer, narrow_integer)
+                    SELECT *, 2, 2, 2, 2, 2 FROM (%s) p""".formatted(PADDING_ROWS));
+        for (List<String> calls : allCalls.stream()
+                .gather(Gatherers.windowFixed(MAX_AUTOMATIC_CALL_COUNT))
+                .toList()) {
+            checkAutomaticRollup(calls);
+        }
+    }
+
+    /** The calls are those of wide_float, for which every sum and moment overflows. Without a partition key, the estimated sketches are too large. */
+    @Test
+    void everyAggregateIgnoresExcludedRowsOfAnAutomaticExternalRollup() throws Exception {
+        createExternalReadings(
+                "part_number=%d/0.parquet",
+                "SELECT *, 0 AS noise FROM (%s) UNION ALL SELECT sensor, part_number, is_valid, 'x', 2, 2, 2, 2, 2, noise FROM (%s)"
+                        .formatted(READINGS, PADDING_ROWS),
+                3 + PADDING_FILE_COUNT);
+        List<String> calls = createRollupOfAllAggregates().stream()
+                .filter(call -> call.contains("(wide_float"))
+                .toList();
+        execute("DROP ROLLUP totals");
+        checkAutomaticRollup(calls);
+    }
+
+    /** Creates the external table readings with a file for each part_number of the rows of duckDbSql. */
+    private void createExternalReadings(String pathFormat, String duckDbSql, int partCount) throws Exception {
+        Path directory = externalDirectory.resolve(schemaName);
+        try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duckDb.createStatement()) {
+            statement.execute("CREATE TABLE readings AS " + duckDbSql);
+            for (int part = 0; part < partCount; part++) {
+                Path file = directory.resolve(pathFormat.formatted(part));
+                Files.createDirectories(file.getParent());
+                statement.execute("COPY (FROM readings WHERE part_number = %d) TO '%s'".formatted(part, file));
+            }
+        }
+        execute("CREATE EXTERNAL TABLE readings STORED AS PARQUET LOCATION '%s'".formatted(directory.toUri()));
+    }
+
+    /** Compares each of calls on their automatic rollup. The queries that are compared read too few rows to propose another one. */
+    private void checkAutomaticRollup(List<String> calls) throws SQLException {
+        String sql =
+                "SELECT %s IS NULL FROM readings WHERE is_valid AND sensor IN (SELECT 1 - sensor FROM faulty_sensors)"
+                        .formatted(String.join(" IS NULL, ", calls));
+        waitForCoveredAutomaticRollup(sql + " AND part_number >= 3");
+        assertThat(checkOutcome(sql + " AND part_number <= 3")).startsWith("[");
+        assertThat(checkOutcome(sql.replace("1 - sensor", "sensor") + " AND part_number <= 3"))
+                .isEqualTo("22003");
+        for (String call : calls) {
+            String coveredSql = "SELECT %s FROM readings WHERE is_valid AND part_number IN (0, 2, 3)".formatted(call);
+            assertThat(execute("EXPLAIN " + coveredSql)).as(call).contains("using rollup automatic_");
+            checkResult(coveredSql);
+            for (String format : QUERY_FORMATS) {
+                checkOutcome(format.formatted(call) + " AND part_number <= 3");
+            }
+        }
+    }
+
+    /** The table has a pair of columns for each unit, so that one rollup has the keys of all units. */
+    @Test
+    void everyTimeFieldEqualsThatOfTheRowsOnAnAutomaticRollupByUnits() throws SQLException {
+        String columnsFormat = joinForUnits("%%1$s AS at_%s, (%%1$s)::timestamp AS local_%1$s");
+        execute("SET TIME ZONE 'UTC'");
+        createAutomaticRollupOfEvents(
+                columnsFormat, joinForUnits("date_trunc('%s', at_%1$s), date_trunc('%1$s', local_%1$s)"));
+        for (String unit : TIME_UNITS) {
+            String ownKeys = "date_trunc('%s', at_%1$s), date_trunc('%1$s', local_%1$s)".formatted(unit);
+            assertThat(execute("EXPLAIN " + formatEventQuery(ownKeys, "part_number = 0")))
+                    .contains("using rollup automatic_");
+            for (DateField field : DateField.values()) {
+                checkResult(
+                        formatEventQuery(formatFieldCalls(field, "at_" + unit, "local_" + unit), "part_number = 0"));
+                if (field.getMicros() > 0
+                        || field.getMonths() > 0
+                        || field == DateField.DAY
+                        || field == DateField.WEEK) {
+                    checkEventKeys("date_trunc('%s', at_%s), date_trunc('%1$s', local_%2$s)"
+                            .formatted(getFieldName(field), unit));
+                }
+            }
+        }
+        assertThat(checkOutcome(formatEventQuery("date_trunc('year', at_year)", "part_number = 1")))
+                .isEqualTo("22008");
+    }
+
+    @Test
+    void everyTimeFieldEqualsThatOfTheRowsAsAKeyOfAnAutomaticRollup() throws SQLException {
+        List<String> keyLists = Arrays.stream(DateField.values())
+                .map(field -> formatFieldCalls(field, "at", "local_at"))
+                .toList();
+        createAutomaticRollupOfEvents("%1$s AS at, (%1$s)::timestamp AS local_at", String.join(", ", keyLists));
+        for (String keys : keyLists) {
+            assertThat(execute("EXPLAIN " + formatEventQuery(keys, "part_number = 0")))
+                    .contains("using rollup automatic_");
+            checkEventKeys(keys);
+        }
+    }
+
+    /**
+     * Creates the table events with an automatic rollup by keys that covers partition 0. Only sensor 1 of partition 1 has a time whose
+     * year starts out of range. Those partitions are added last, because no rollup is proposed for many distinct times.
+     *
+     * @param columnsFormat the select list of the time columns, given the expression of a time
+     */
+    private void createAutomaticRollupOfEvents(String columnsFormat, String keys) throws SQLException {
+        execute(
+                "CREATE TABLE faulty_sensors AS SELECT 1 AS sensor; CREATE TABLE events PARTITIONED BY (part_number) AS SELECT *, %s FROM (%s) p"
+                        .formatted(columnsFormat.formatted("timestamptz '2025-01-01 00:00:00.5'"), PADDING_ROWS));
+        waitForCoveredAutomaticRollup(formatEventQuery("sensor, " + keys, "true"));
+        execute("""
+                INSERT INTO events SELECT i %% 2, i / 60000, true, i::bigint * i %% 2147483647, %s
+                FROM (SELECT i, CASE WHEN i = 60001 THEN '4714-11-25 00:00+00 BC'
+                    ELSE timestamptz '2024-12-31 23:59:58' + i %% 30 * interval '0.375 s' + i %% 5 * interval '1001 hours' END AS at
+                    FROM generate_series(1, 60009) i) t""".formatted(columnsFormat.formatted("at")));
+        waitForCoveredFiles(formatEventQuery(keys, "part_number = 0"), 1);
+    }
+
+    /** Compares the groups of a covered file, and of an uncovered one whose failing row a join excludes. */
+    private void checkEventKeys(String keys) throws SQLException {
+        checkResult(formatEventQuery(keys, "part_number = 0"));
+        checkResult(formatEventQuery(keys, "part_number <= 1 AND sensor NOT IN (TABLE faulty_sensors)"));
+    }
+
+    private static String formatEventQuery(String keys, String condition) {
+        return "SELECT %s, count(*) FROM events WHERE is_valid AND %s GROUP BY ALL".formatted(keys, condition);
+    }
+
+    private static String joinForUnits(String format) {
+        return TIME_UNITS.stream().map(format::formatted).collect(Collectors.joining(", "));
+    }
+
+    /** Returns two calls. A timestamp without a zone has no field of the zone, so both then use zonedColumn. */
+    private static String formatFieldCalls(DateField field, String zonedColumn, String localColumn) {
+        String name = getFieldName(field);
+        return "extract(%s FROM %s), date_part('%1$s', %3$s)"
+                .formatted(name, zonedColumn, name.startsWith("timezone") ? zonedColumn : localColumn);
+    }
+
+    private static String getFieldName(DateField field) {
+        return IRREGULAR_FIELD_NAMES.getOrDefault(field, field.name().toLowerCase(Locale.ROOT));
+    }
+
+    /** Repeats sql, which must read only PADDING_ROWS, until an automatic rollup covers their files. */
+    private void waitForCoveredAutomaticRollup(String sql) throws SQLException {
+        execute("SET query_cache = on");
+        waitForCoveredFiles(sql, PADDING_FILE_COUNT);
+    }
+
+    /** Repeats sql past the query cache until it reads fileCount files from a rollup. */
+    private void waitForCoveredFiles(String sql, int fileCount) {
+        Await.waitUntil("a rollup covers %d files of %s".formatted(fileCount, sql), () -> {
+            executeUncached(sql);
             execute("SET query_cache_tag = '%s'".formatted(UUID.randomUUID()));
-            assertThat(checkOutcome(sql)).startsWith("[");
-            return readCounter(
-                            "SELECT sum(wide_float) FROM readings WHERE is_valid AND part_number >= 3", "rollup files")
-                    > 0;
+            return readCounter(sql, "rollup files") >= fileCount;
         });
-        assertThat(execute("EXPLAIN " + sql)).contains("using rollup automatic_");
-        execute("SET query_cache_tag = 'covered'");
-        assertThat(checkOutcome(sql)).startsWith("[");
-        assertThat(checkOutcome(sql.replace("1 - sensor", "sensor"))).isEqualTo("22003");
     }
 
     @Test
@@ -180,19 +332,6 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
 
     /** Compares every field and unit of the table events on a rollup by each of rollupUnits. */
     private void checkTimeFields(List<String> rollupUnits) throws SQLException {
-        List<String> fields = new ArrayList<>(TIME_UNITS);
-        fields.addAll(List.of(
-                "microseconds",
-                "milliseconds",
-                "dow",
-                "isodow",
-                "doy",
-                "isoyear",
-                "decade",
-                "century",
-                "millennium",
-                "epoch",
-                "julian"));
         for (String unit : rollupUnits) {
             execute(
                     "CREATE ROLLUP by_time AS SELECT date_trunc('%s', at), date_trunc('%1$s', local_at) FROM events GROUP BY 1, 2"
@@ -206,10 +345,9 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
                                     "SELECT date_trunc('%s', at), count(*) FROM events GROUP BY 1".formatted(unit),
                                     "rollup files")
                             > 0);
-            for (String field : fields) {
-                checkResult(
-                        "SELECT extract(%s FROM at), date_part('%1$s', local_at), count(*) FROM events GROUP BY 1, 2"
-                                .formatted(field));
+            for (DateField field : DateField.values()) {
+                checkResult("SELECT %s, count(*) FROM events GROUP BY 1, 2"
+                        .formatted(formatFieldCalls(field, "at", "local_at")));
             }
             execute("DROP ROLLUP by_time");
         }
