@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.CommandRun;
+import io.nyala.testing.harness.KnownBug;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -149,6 +150,16 @@ class PrimaryKeyTest extends ClientTestBase {
             }
         }
         assertThat(columns).containsExactly("id", "day");
+    }
+
+    /** The joins are those of SQLPrimaryKeys in psqlODBC. */
+    @Test
+    @KnownBug(id = "lake-1724", failure = "the key columns that psqlODBC finds")
+    void odbcListsTheKey() throws SQLException {
+        assertThat(query("""
+                SELECT stored.attname FROM pg_index JOIN pg_attribute AS indexed ON indexed.attrelid = indexrelid
+                JOIN pg_attribute AS stored ON stored.attrelid = indrelid AND stored.attnum = indkey[indexed.attnum - 1]
+                WHERE indrelid = 't'::regclass AND indisprimary ORDER BY indexed.attnum""")).as("the key columns that psqlODBC finds").containsExactly("id", "day");
     }
 
     @Test
