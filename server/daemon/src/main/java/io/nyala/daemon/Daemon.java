@@ -89,16 +89,14 @@ public final class Daemon implements AutoCloseable {
                 "This worker has been removed from the cluster. To use the machine again, start a worker with a new name and an empty data directory");
     }
 
-    /** As close, but a worker stops waiting for it after its drain, since the rest may wait for a blocked disk. For the shutdown hook. */
+    /** As close, but with a timeout, since the stop of a module may wait for a blocked disk. For the shutdown hook. */
     void closeBeforeExit() {
-        if (context.settings.getRole() != NodeRole.WORKER) {
-            close();
-            return;
-        }
-        Duration timeout = context.settings
-                .getValue(DaemonSetting.DRAIN_TIMEOUT)
-                .multipliedBy(context.removal.isDone() ? REMOVAL_DRAIN_COUNT : 1)
-                .plus(CLOSE_TIMEOUT);
+        Duration timeout = context.settings.getRole() != NodeRole.WORKER
+                ? CLOSE_TIMEOUT
+                : context.settings
+                        .getValue(DaemonSetting.DRAIN_TIMEOUT)
+                        .multipliedBy(context.removal.isDone() ? REMOVAL_DRAIN_COUNT : 1)
+                        .plus(CLOSE_TIMEOUT);
         try {
             if (!Thread.ofPlatform().daemon().name("close").start(this::close).join(timeout)) {
                 LOG.error("Exiting although the stop has not ended within {} s", timeout.toSeconds());

@@ -65,6 +65,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -387,12 +388,18 @@ final class WorkerNode implements Node {
         membership.startDraining();
         server.drainConnections(timeout);
         QueryRunner runner = coordinator.getQueryRunner();
-        long startCount;
+        waitForFragments(runner::getReceivedStartCount, runner::getHostedAttemptCount, startNanos + timeout.toNanos());
+    }
+
+    /** Returns once no attempt is hosted and no start message has arrived for DRAIN_NOTICE, or after deadlineNanos. */
+    static void waitForFragments(LongSupplier startCount, LongSupplier hostedCount, long deadlineNanos)
+            throws InterruptedException {
+        long previousStartCount;
         do {
-            startCount = runner.getReceivedStartCount();
+            previousStartCount = startCount.getAsLong();
             Thread.sleep(DRAIN_NOTICE);
-        } while ((runner.getReceivedStartCount() != startCount || runner.getHostedAttemptCount() > 0)
-                && System.nanoTime() - startNanos < timeout.toNanos());
+        } while ((startCount.getAsLong() != previousStartCount || hostedCount.getAsLong() > 0)
+                && System.nanoTime() - deadlineNanos < 0);
     }
 
     /** Class initializers read these files, and a later lack of descriptors or of temporary space would fail them permanently. */

@@ -20,11 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Plans the moves of replica sets into further racks, and toward underfilled workers. Only the first available worker does so, once
- * per repair delay. Each target gets one move at a time. Its caller supplies the time. Not thread-safe.
+ * Plans the moves of replica sets into further racks, and toward underfilled workers. Only the first available worker that can
+ * commit does so, once per repair delay. Each target gets one move at a time. Its caller supplies the time. Not thread-safe.
  */
 final class BalancePlanner {
     /** A worker with less than this share of the mean volume takes over replica sets. */
@@ -45,6 +46,7 @@ final class BalancePlanner {
     private Set<Integer> movingSetIds = Set.of();
 
     private Set<String> busyTargetNames = Set.of();
+    private Predicate<String> isCutOff = _ -> false;
     private long nextRoundNanos;
 
     BalancePlanner(String localName, FileIndex fileIndex, Duration repairDelay, long nowNanos) {
@@ -52,6 +54,11 @@ final class BalancePlanner {
         this.fileIndex = fileIndex;
         repairDelayNanos = repairDelay.toNanos();
         nextRoundNanos = nowNanos + repairDelayNanos;
+    }
+
+    /** @param cutOffTest whether a worker cannot commit. Such a worker plans moves only if no other one can */
+    void setCutOffTest(Predicate<String> cutOffTest) {
+        isCutOff = cutOffTest;
     }
 
     /** Until the round has ended, it moves none of setIds, and nothing to targetNames. */
@@ -71,7 +78,7 @@ final class BalancePlanner {
                 .filter(name -> snapshot.getWorkerLifecycle(name) == WorkerLifecycle.ACTIVE)
                 .toList();
         Optional<Move> move = Optional.empty();
-        if (!workerNames.isEmpty() && workerNames.getFirst().equals(localName)) {
+        if (RepairPlanner.isFirstConnected(localName, isCutOff, workerNames.stream())) {
             movingSetIds =
                     runningMoves.stream().map(running -> running.set().id()).collect(Collectors.toSet());
             busyTargetNames = runningMoves.stream()

@@ -229,17 +229,24 @@ final class RepairPlanner {
                 || (hasPassiveSource(set) && set.workerNames().stream().noneMatch(view::isAlive))) {
             return availableCount > 0
                     && nowNanos - availableCountNanos >= SETTLE_NANOS
-                    && isFirstConnected(IntStream.range(0, availableCount)
-                            .mapToObj(offset -> view.getAvailableWorkers()
-                                    .get((set.id() + offset) % availableCount)
-                                    .name()));
+                    && isFirstConnected(
+                            localName,
+                            isCutOff,
+                            IntStream.range(0, availableCount)
+                                    .mapToObj(offset -> view.getAvailableWorkers()
+                                            .get((set.id() + offset) % availableCount)
+                                            .name()));
         }
-        return isFirstConnected(set.workerNames().stream()
-                .filter(name -> view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED));
+        return isFirstConnected(
+                localName,
+                isCutOff,
+                set.workerNames().stream()
+                        .filter(name ->
+                                view.isAlive(name) && snapshot.getWorkerLifecycle(name) != WorkerLifecycle.REMOVED));
     }
 
-    /** Whether this worker is the first of candidateNames that is not cut off, or the first of all if each one is. */
-    private boolean isFirstConnected(Stream<String> candidateNames) {
+    /** Whether localName is the first of candidateNames that is not cut off, or the first of all if each one is. */
+    static boolean isFirstConnected(String localName, Predicate<String> isCutOff, Stream<String> candidateNames) {
         return candidateNames
                 .reduce((first, next) -> isCutOff.test(first) && !isCutOff.test(next) ? next : first)
                 .equals(Optional.of(localName));

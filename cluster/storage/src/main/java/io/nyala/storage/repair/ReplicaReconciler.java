@@ -87,6 +87,7 @@ public final class ReplicaReconciler {
         planner.setCutOffTest(isCutOff);
         BalancePlanner balancer =
                 new BalancePlanner(services.getLocalName(), services.fileIndex(), repairDelay, clock.getNanos());
+        balancer.setCutOffTest(isCutOff);
         return new ReplicaReconciler(
                 services, copier, repairView, new CommittedSets(services, copier, planner, balancer), clock);
     }

@@ -169,6 +169,31 @@ class RepairPlannerTest {
     }
 
     @Test
+    void workerThatIsCutOffFromTheCatalogBalancesOnlyIfAllAre() {
+        placeFiles(createView(20), 160);
+        MembershipView view = createView(25);
+        assertThat(listBalancingWorkers(view)).containsExactly("w0");
+
+        cutOffNames = Set.of("w0");
+        assertThat(listBalancingWorkers(view)).containsExactly("w1");
+
+        cutOffNames = view.getWorkers().stream().map(WorkerInfo::name).collect(Collectors.toSet());
+        assertThat(listBalancingWorkers(view)).containsExactly("w0");
+    }
+
+    private List<String> listBalancingWorkers(MembershipView view) {
+        return view.getWorkers().stream()
+                .map(WorkerInfo::name)
+                .filter(name -> {
+                    BalancePlanner planner = new BalancePlanner(name, new FileIndex(name), DELAY, 0);
+                    planner.setCutOffTest(cutOffNames::contains);
+                    return planner.planMove(snapshot, view, List.of(), DELAY.toNanos())
+                            .isPresent();
+                })
+                .toList();
+    }
+
+    @Test
     void balancingLeavesASingleFileAlone() {
         placeFiles(createView(3), 1);
 

@@ -83,8 +83,12 @@ final class AdvisorService implements AutoCloseable {
         cleanupTimer.close();
     }
 
-    private Optional<WorkerInfo> findRemoteAdvisor() {
-        return environment.membership().getView().getAvailableWorkers().stream()
+    Optional<WorkerInfo> findRemoteAdvisor() {
+        return environment
+                .replicas()
+                .getMaintenanceView(environment.membership().getView())
+                .getAvailableWorkers()
+                .stream()
                 .max(Comparator.comparing(WorkerInfo::name))
                 .filter(worker -> !worker.name()
                         .equals(environment.transport().getLocalIdentity().name()));

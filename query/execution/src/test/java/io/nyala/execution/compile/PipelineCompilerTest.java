@@ -93,7 +93,7 @@ class PipelineCompilerTest {
 
     /** The input is one batch of 5,000 rows, and the filter removes the first 600. */
     @ParameterizedTest
-    @CsvSource({"64, 0, 1", "1, 500, 1", "65, 0, 3", "500, 0, 9"})
+    @CsvSource({"64, 0, 1", "1, 127, 1", "1, 500, 9", "65, 0, 3", "500, 0, 9"})
     void projectionBoundsTheComputedValuesOfABatch(int computedCount, int forwardedCount, int expectedBatchCount) {
         PlanNode scan = createVirtualScan(Stream.of(Batch.fromRows(
                 List.of(DataType.BIGINT),
@@ -120,6 +120,36 @@ class PipelineCompilerTest {
                 .isEqualTo(LongStream.range(600 + computedCount, 5000 + computedCount)
                         .boxed()
                         .toList());
+    }
+
+    /** The build side's columns share one array of row ids, but each is copied when the batch is sent or encoded. */
+    @ParameterizedTest
+    @CsvSource({"127, 1", "128, 4", "500, 8", "1600, 32"})
+    void wideOutputOfAJoinIsSliced(int buildColumnCount, int expectedBatchCount) {
+        PlanNode probe = createVirtualScan(Stream.of(Batch.fromRows(
+                List.of(DataType.BIGINT),
+                LongStream.range(0, 4000).mapToObj(value -> createRow(value)).toList())));
+        List<Long> buildRow = LongStream.range(0, buildColumnCount).boxed().toList();
+        PlanNode build = new PlanNode.Values(
+                buildRow.stream().map(_ -> engine.createColumn(DataType.BIGINT)).toList(),
+                List.of(buildRow.stream()
+                        .map(PipelineCompilerTest::createLiteral)
+                        .toList()));
+        CollectingSink sink = new CollectingSink(1);
+
+        engine.startPlan(new PlanNode.Join(JoinKind.INNER, probe, build, List.of(), Literal.TRUE, null), sink)
+                .getCompletionFuture()
+                .join();
+
+        assertThat(sink.getBatchCount(0)).isEqualTo(expectedBatchCount);
+        var rows = sink.getRows(0, Collections.nCopies(1 + buildColumnCount, DataType.BIGINT));
+        assertThat(rows.stream().map(List::getFirst).toList())
+                .isEqualTo(LongStream.range(0, 4000).boxed().toList());
+        assertThat(rows.stream()
+                        .map(row -> row.subList(1, row.size()))
+                        .distinct()
+                        .toList())
+                .isEqualTo(List.of(buildRow));
     }
 
     @Test

@@ -118,6 +118,28 @@ class BlockedStorageTest {
     }
 
     @Test
+    void catalogReplicaWithABlockedDiskExitsAfterSigterm(@TempDir Path root) throws Exception {
+        try (LocalCluster nodes = LocalCluster.start(root.resolve("cluster"), 1, 1)) {
+            String catalogName = nodes.getCatalogNames().getFirst();
+            nodes.killNodes(catalogName);
+            BlockedFileCalls.restartWorkers(nodes, root.resolve("faults.so"));
+            Path logDirectory = nodes.getDataDirectory(catalogName).resolve("catalog/raft");
+            Files.createFile(logDirectory.resolve("block-writes"));
+            waitUntil("a write of the log is blocked", () -> {
+                var _ = catchThrowable(
+                        () -> nodes.executeSql(0, "SET statement_timeout = '2s'; CREATE TABLE events (id int)"));
+                return Files.exists(logDirectory.resolve("has-blocked"));
+            });
+
+            nodes.findProcess(catalogName).orElseThrow().destroy();
+
+            waitUntil(
+                    "the blocked replica exits",
+                    () -> nodes.findProcess(catalogName).isEmpty());
+        }
+    }
+
+    @Test
     void statementsDoNotWaitForAnOnlyDisk(@TempDir Path root) throws Exception {
         try (StorageCluster cluster = StorageCluster.start(root.resolve("cluster"), 5, Map.of("query-threads", "2"));
                 ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
