@@ -29,4 +29,25 @@ class ReplicaHealthTest {
                     && cluster.getCatalog(0).listAlerts().isEmpty());
         }
     }
+
+    @Test
+    void aReplicaWithAnotherNumberOfAddressesSaysSo(@TempDir Path directory) throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3).startAll(1)) {
+            TestCluster.waitUntil(() -> cluster.getCatalog(0).isFollowing());
+            for (int index = 0; index < 3; index++) {
+                cluster.stopCatalog(index);
+            }
+
+            cluster.startCatalog(0, cluster.getCatalogAddresses().subList(0, 1));
+            assertThat(cluster.getCatalog(0).listAlerts())
+                    .anyMatch(alert -> alert.startsWith("the number of catalog-addresses is 1, but was 3"));
+
+            cluster.stopCatalog(0);
+            for (int index = 0; index < 3; index++) {
+                cluster.startCatalog(index);
+            }
+            TestCluster.waitUntil(() -> cluster.getCatalog(0).isFollowing()
+                    && cluster.getCatalog(0).listAlerts().isEmpty());
+        }
+    }
 }
