@@ -63,6 +63,7 @@ final class RaftReplica implements Closeable {
     private final ClusterIdentity clusterIdentity;
     private final CatalogStateMachine stateMachine;
     private final StorageWatchdog watchdog;
+    private final int addressCount;
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RaftRequests requests;
@@ -92,6 +93,7 @@ final class RaftReplica implements Closeable {
             throws IOException {
         this.stateMachine = stateMachine;
         this.watchdog = watchdog;
+        this.addressCount = replicaAddresses.size();
         this.clusterIdentity = transport.getClusterIdentity();
         Map<RaftPeerId, NodeAddress> addresses = new LinkedHashMap<>();
         replicaAddresses.forEach(address -> addresses.put(getPeerId(addresses.size()), address));
@@ -126,6 +128,7 @@ final class RaftReplica implements Closeable {
             server.close();
             throw e;
         }
+        findGroupAlert().ifPresent(LOG::error);
     }
 
     VotingGuard getVotingGuard() {
@@ -140,7 +143,18 @@ final class RaftReplica implements Closeable {
     }
 
     Stream<String> streamAlerts() {
-        return Stream.concat(stateMachine.findSnapshotAlert().stream(), leadershipMonitor.findAlert().stream());
+        return Stream.of(stateMachine.findSnapshotAlert(), leadershipMonitor.findAlert(), findGroupAlert())
+                .flatMap(Optional::stream);
+    }
+
+    /** Ratis takes the members of its group from the log, and from the settings only if the log is empty. */
+    private Optional<String> findGroupAlert() {
+        int memberCount = division.getRaftConf().getCurrentPeers().size();
+        return memberCount == addressCount
+                ? Optional.empty()
+                : Optional.of(
+                        "the number of catalog-addresses is %d, but was %d when this replica's log was created. Undo that change, or see \"Changing the number of catalog replicas\" in docs/operations.md"
+                                .formatted(addressCount, memberCount));
     }
 
     long getLeaderTerm() {
