@@ -23,3 +23,8 @@ Model testers had listed these. The first five are from [the state of 0.6](state
 | A leftover `bootstrap-workers` makes a restore into a smaller cluster wait | Intended: a restore is a first start, and the wait names the setting. The deployment guide now says to remove it |
 | A missing data directory is reported as a full disk | Fixed: [operations-1424](bugs/operations-1424-spool-reports-full-disk.md) |
 | A killed restore can leave its pin | Fixed for a restore that is repeated: [operations-1423](bugs/operations-1423-interrupted-restore-leaves-pin.md) |
+| A catalog replica with a blocked disk does not exit | Fixed: [operations-1842](bugs/operations-1842-blocked-catalog-does-not-exit.md) |
+| A removed worker that is cut off or blocked does not exit | No defect: it learns of its removal only from the metadata. On real processes, one with a blocked metadata disk was removed in 3 s, still refused a read 50 s later, and exited 1 s after the disk returned. A cut link was not tried. The manual now says so |
+| An expired certificate of the catalog's leader raises no alert | No defect. The manual promises no entry in `alerts`, and says to alert on `nyala_certificate_expiry_seconds`. On real processes the leader, the health service and a worker all reported it |
+| Balancing and automatic rollups may choose a cut-off owner | Fixed: [operations-1843](bugs/operations-1843-cut-off-worker-stops-balancing.md) |
+| `pg_attribute` on 12,000 tables may fill the heap | Not reproduced, with 50 columns each and a heap of 600 MB. Bursts of 200 aggregates and of 200 sorts with a limit were answered. 200 scans of `information_schema.columns` reached their timeout of 40 s, and the worker served on |

@@ -13,6 +13,6 @@ That did not suffice on a heap of 400 MB, where 16 scanners of 18 MB each were l
 
 **Cost.** A scan of over 128 columns has shorter batches, and a selective one of over 32 shorter steps. Not timed.
 
-**Left.** A join can still build a wide batch from narrow ones. That was not tried. Projections are bounded since [runtime-1643](runtime-1643-wide-projections-fill-heap.md).
+**Left.** Joins are bounded since [runtime-1762](runtime-1762-wide-joins-fill-heap.md). Projections are bounded since [runtime-1643](runtime-1643-wide-projections-fill-heap.md).
 
 **Test.** `SessionHeapTest.aBurstOfWideResultsWaitsForMemory`, which ended the worker in three runs without the whole fix.

@@ -16,6 +16,6 @@
 
 **Cost.** Scans of over 64 leaves have smaller batches, and selective ones of over 16 have smaller steps. The effect on speed was not measured. A query of over about 2,500 leaves fails with 53200 if 1.7 KB per leaf exceed its memory limit, also on files that lack the column.
 
-**Not charged.** Compaction, imports and `COPY` create the same readers without a reservation. They only gain the smaller size.
+**Not charged.** Compaction, imports and `COPY` create the same readers without a reservation. They only gain the smaller size; see [runtime-1841](runtime-1841-loads-of-large-structs-fill-heap.md).
 
 **Test.** `SessionHeapTest.concurrentScansOfAStructWithManyFieldsFitTheHeap`. Without the fix its worker exited. That version of the test had 70 rows instead of 40, and compared a struct with the text of a record, so it failed with the fix too until its source got a cast. With the original table, bursts of 4 and 60 `SELECT count(v)`, 2 `SELECT DISTINCT *` and 12 `INSERT`s left the worker serving; 20 of the 60 and 5 of the 12 reached their timeout of 30 s on three processors.

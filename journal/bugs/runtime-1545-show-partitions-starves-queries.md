@@ -10,4 +10,4 @@
 
 **Cost.** A listing of 2,048 partitions or more can wait beside other roles' reads, like a write.
 
-**Test.** None in the project, since only time shows it.
+**Test.** `PartitionListingTest` requires that a long listing requests the slot, and a short one does not. It fails without the fix. No test measures the delay.

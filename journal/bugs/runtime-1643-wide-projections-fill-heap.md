@@ -10,6 +10,6 @@
 
 **Cost.** A projection that computes over 64 columns and fields has shorter batches, and copies its input into slices. Not timed. Narrower ones are unchanged.
 
-**Left.** A join, or a chain of projections that each compute at most 64 columns, can still build a wide batch. Neither was tried.
+**Left.** Joins, constants and chains of projections, until [runtime-1762](runtime-1762-wide-joins-fill-heap.md).
 
 **Test.** `PipelineCompilerTest.projectionBoundsTheComputedValuesOfABatch`, whose two wide cases failed without the fix. The original script passed in three of three runs, at load averages of 30 to 48, each with 200 answers in 18 to 25 s.

@@ -6,4 +6,4 @@
 
 **Fix.** See [worker-start.md](../worker-start.md).
 
-**Test.** `RestartingWorkersTest`. Three of its cases fail without, respectively, the flag, the limit of 32 peers and the exemption of draining workers. It does not reproduce the handshake timeout itself, and the longer wait of a stopping worker has no test.
+**Test.** `RestartingWorkersTest`. Three of its cases fail without, respectively, the flag, the limit of 32 peers and the exemption of draining workers. It does not reproduce the handshake timeout itself. `WorkerNodeTest` covers the longer wait of a stopping worker, and fails if start messages are ignored.
