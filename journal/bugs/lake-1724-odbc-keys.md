@@ -10,6 +10,6 @@ The same tester saw `describeTable` of Sequelize 6 fail, since `pg_statio_all_ta
 **Fix.** None was attempted. The two parts that were considered:
 
 - Subscripts from 0 would break programs and stored views that follow the docs of 0.5. Rows in `pg_attribute` without them would report a part of a composite key, which is worse than none.
-- The OID of `int2vector` needs a row in `pg_type` and a binary encoding, and changes what every driver and `pg_dump` receive. There was no time to test those.
+- The OID of `int2vector` needs a row in `pg_type` and a binary encoding, and changes what every driver and `pg_dump` receive. That was judged too risky at the end of this release.
 
 **Test.** `PrimaryKeyTest.odbcListsTheKey`, which is expected to fail. No test covers the crash.
