@@ -81,7 +81,7 @@ Files from a running Hive, beyond the tests' fixtures, and clusters of more than
 It lacked primary keys, rollups and prepared statements, which now have cases of their own, and pass.
 `DefinitionEffectTest` shows that no listing, `EXPLAIN`, `PREPARE` or `CREATE` runs a call. It lacked `CREATE FUNCTION`, `LIKE`, `SHOW CREATE TABLE`, `pg_get_expr` and the `EXPLAIN` of `UPDATE` and `MERGE`, which pass.
 
-`RollupEquivalenceTest` takes every storable aggregate through excluded failing rows on native and external tables, and those of `double precision` on an automatic rollup. Its time fields run on declared rollups of both kinds of table, and on no automatic one.
+`RollupEquivalenceTest` takes every storable aggregate through excluded failing rows on native and external tables, and on automatic rollups of a native table. Those of `double precision` also run on an automatic rollup of an external table. Every `DateField` runs on declared rollups of both kinds of table, and on automatic rollups of a native one, by units and as a key, with a failing time in an excluded row. The automatic cases found no defect. Three of the four fail if the retry without rollups and the fix of rollup-702 are removed.
 
 `ForeignValuesTest.edgeValueHasOneOutcomeInEveryPositionAndOnEveryPath` takes 16 values through a column, a field, an element, a map's key and its value, on the four paths.
 `edgeValueOfADirectoryHasOneOutcomeOnEveryPath` takes 19 directory names through the three paths that read trees. `IcebergEntriesTest` takes 21 values through a default, an identity partition and that of a field, which found [lake-1821](bugs/lake-1821-unchecked-iceberg-constants.md).

@@ -368,7 +368,9 @@ public final class PlanRunner implements SourceQuery.Runner {
                                     query::cancelQuery,
                                     () -> session.getServices().runner().runQuery(request, query, faultDeadline)));
         } catch (NyalaException e) {
-            if (e.hasKind(ErrorKind.CORRUPTION)) {
+            // A missing file is reported as an outage if another holder is down.
+            if (e.hasKind(ErrorKind.CORRUPTION)
+                    || (e.getCause() instanceof NyalaException cause && cause.hasKind(ErrorKind.CORRUPTION))) {
                 checkVersionsAreRetained(plan);
             }
             throw BarrierErrors.redactError(e, plan);

@@ -262,8 +262,7 @@ public final class QuerySupervisor implements AutoCloseable {
         } catch (NyalaException retryError) {
             // A file counts as corrupt only if none of its other holders is merely down.
             SqlState state = cause.hasKind(ErrorKind.CORRUPTION) ? retryError.getSqlState() : cause.getSqlState();
-            throw new NyalaException(
-                    state, cause.getMessage() + "; cannot retry: " + retryError.getMessage(), retryError);
+            throw new NyalaException(state, cause.getMessage() + "; cannot retry: " + retryError.getMessage(), cause);
         }
     }
 

@@ -5,6 +5,7 @@ import static io.nyala.testing.harness.LocalCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.storage.local.ReplicaDirectory;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
@@ -60,6 +61,33 @@ class RetentionTest {
             }
             assertThatThrownBy(() -> cluster.query("UNDROP TABLE dropped"))
                     .hasMessageContaining("retention has expired");
+        }
+    }
+
+    @Test
+    void anExpiredSnapshotSaysSoWhileAFormerHolderIsDown(@TempDir Path root) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(root, 3, Map.of());
+                Connection reader = cluster.nodes().openConnection(0)) {
+            cluster.query("CREATE TABLE notes AS SELECT 'old' AS note");
+            cluster.waitUntilEveryFileHasLiveReplicas(3);
+            String fileName = ReplicaDirectory.getFileName(
+                    Long.parseLong(cluster.query("SELECT file_id FROM system.files WHERE table_name = 'notes'")
+                            .getFirst()));
+            executeSql(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT metadata_version()");
+            cluster.query("TRUNCATE notes");
+            for (String name : cluster.nodes().getWorkerNames()) {
+                waitUntil(
+                        name + " has deleted " + fileName,
+                        () -> cluster.listStoredFiles(name).stream().noneMatch(path -> path.endsWith(fileName)));
+            }
+            cluster.nodes().killNodes(cluster.getName(2));
+            waitUntil(
+                    "the killed worker is not alive",
+                    () -> cluster.query("SELECT count(*) FROM system.nodes WHERE state = 'alive'")
+                            .equals(List.of("2")));
+
+            assertThatThrownBy(() -> executeSql(reader, "SELECT upper(note) FROM notes"))
+                    .hasFieldOrPropertyWithValue("SQLState", "72000");
         }
     }
 }
