@@ -7,8 +7,10 @@ A model developer found the same failure for an operand that uses only an enclos
 
 **Cause.** That condition becomes a filter on the right side. `DeferredPlanner.guardOperands` guarded only operands that use the columns of its input, and `a.v` is an outer reference there.
 
-**Fix.** Every operand that can fail is guarded, unless it is computed from the subquery's columns alone.
+**Fix.** Every operand that can fail is guarded, unless it is computed from the subquery's columns alone, or is a constant that folds.
 
-**Cost.** Under `CASE` or `COALESCE`, a constant operand that can fail, such as `current_date - 1`, is compared for each row. That was not timed.
+**Tried.** Guarding constants that fold too. A query with three of them over 300,000 rows took 209 ms instead of 16 ms, in one run.
 
-**Test.** The last four cases of `subquery/guards.slt`, which PostgreSQL runs too. Three failed before. They replace `SubqueryGuardTest`, and check the rows as well.
+**Cost.** A guarded operand of an enclosing query is compared for each row, like a column. That was not timed.
+
+**Test.** The last four cases of `subquery/guards.slt`, which PostgreSQL runs too. Three failed before. They replace `SubqueryGuardTest`, and check the rows as well. Of 1,296 generated queries, 41 no longer fail, and the others have the rows that they had.

@@ -222,7 +222,7 @@ public final class DeferredPlanner {
      * Makes the operands of comparison that can fail NULL for an excluded row, except for those that are computed from
      * subqueryColumns alone. It keeps its form, for the join keys.
      */
-    private static Expression guardOperands(Expression comparison, Set<Column> subqueryColumns, Column guard) {
+    private Expression guardOperands(Expression comparison, Set<Column> subqueryColumns, Column guard) {
         if (!FunctionRegistry.canFail(comparison)) {
             return comparison;
         } else if (comparison instanceof Expression.Condition) {
@@ -231,7 +231,10 @@ public final class DeferredPlanner {
                     .toList());
         }
         Set<Column> columns = Expressions.getColumns(comparison);
-        return !columns.isEmpty() && subqueryColumns.containsAll(columns) ? comparison : guardValue(comparison, guard);
+        boolean needsGuard = columns.isEmpty()
+                ? new PlanErrors(scope).canFailAfterFolding(comparison)
+                : !subqueryColumns.containsAll(columns);
+        return needsGuard ? guardValue(comparison, guard) : comparison;
     }
 
     private static Expression guardValue(Expression value, Expression guard) {

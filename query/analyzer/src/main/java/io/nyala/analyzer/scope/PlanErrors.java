@@ -90,14 +90,15 @@ public final class PlanErrors {
                     expressions.add(expression);
                     return expression;
                 });
-                // A constant, such as current_date - 30, is safe only if it folds. Otherwise it fails once a row
-                // reaches it.
-                yield expressions.stream()
-                        .filter(FunctionRegistry::canFail)
-                        .anyMatch(expression ->
-                                FunctionRegistry.canFail(ConstantFolder.foldConstants(expression, context)));
+                yield expressions.stream().anyMatch(this::canFailAfterFolding);
             }
         };
+    }
+
+    /** A constant, such as current_date - 30, is safe only if it folds. Otherwise it fails once a row reaches it. */
+    public boolean canFailAfterFolding(Expression expression) {
+        return FunctionRegistry.canFail(expression)
+                && FunctionRegistry.canFail(ConstantFolder.foldConstants(expression, context));
     }
 
     private static boolean isSafeCall(String name, List<Column> arguments) {
