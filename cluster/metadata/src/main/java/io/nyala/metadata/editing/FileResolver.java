@@ -157,6 +157,9 @@ public record FileResolver(MutableState state, int featureLevel, Consumer<Change
 
     private int resolveReplicaSet(List<String> workerNames) {
         List<String> sortedNames = List.copyOf(new TreeSet<>(workerNames));
+        if (state.hasFeature(Feature.OMITTED_REMOVED_HOLDERS)) {
+            sortedNames = WorkerLifecycle.omitRemovedHolders(sortedNames, state::getWorkerLifecycle);
+        }
         if (sortedNames.stream().anyMatch(name -> state.getWorkerLifecycle(name) == WorkerLifecycle.REMOVED)) {
             throw new NyalaException(
                     SqlState.SERIALIZATION_FAILURE,

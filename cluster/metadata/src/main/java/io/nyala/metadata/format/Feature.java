@@ -82,7 +82,9 @@ public enum Feature {
     /** Every worker leaves out an excluded column of an import that the table has. */
     EXCLUDED_TABLE_COLUMNS(7),
     /** A waiter that changes its queued lock request keeps its position. */
-    STABLE_LOCK_QUEUE(7);
+    STABLE_LOCK_QUEUE(7),
+    /** A new file is committed without a holder that has been removed, if two others remain. */
+    OMITTED_REMOVED_HOLDERS(7);
 
     private final int level;
 

@@ -141,8 +141,16 @@ public final class GuardedMetadataService implements MetadataService {
         List<Change> guardedChanges;
         try {
             Duration stepTimeout = timeout.dividedBy(CONFIRMATION_TIMEOUT_DIVISOR);
-            UnaryOperator<NewFile> addHolder = guard.addHolders(listAllNewFiles(changes), stepTimeout);
+            // A removed worker may still run, and must not count as a confirmed holder.
+            MetadataSnapshot snapshot = getSnapshot();
             guardedChanges = changes.stream()
+                    .map(change -> mapNewFiles(
+                            change,
+                            file -> file.withWorkerNames(WorkerLifecycle.omitRemovedHolders(
+                                    file.workerNames(), snapshot::getWorkerLifecycle))))
+                    .toList();
+            UnaryOperator<NewFile> addHolder = guard.addHolders(listAllNewFiles(guardedChanges), stepTimeout);
+            guardedChanges = guardedChanges.stream()
                     .map(change -> mapNewFiles(change, addHolder))
                     .toList();
             guard.checkNewFiles(listAllNewFiles(guardedChanges), initialViewsByWriteId, stepTimeout);
