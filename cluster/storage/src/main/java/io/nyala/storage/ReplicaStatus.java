@@ -20,9 +20,14 @@ public interface ReplicaStatus {
         return false;
     }
 
+    /** Whether the release of workerName does not support the cluster's feature level, so that its metadata cannot advance. Does not block. */
+    default boolean isOutdated(String workerName) {
+        return false;
+    }
+
     /**
      * Returns the view from which the owners of background work are chosen. Workers whose disks have failed or are blocked, or that
-     * are cut off from the catalog, are dead in it, unless no other is available. Does not block.
+     * are cut off from the catalog or outdated, are dead in it, unless no other is available. Does not block.
      */
     default MembershipView getMaintenanceView(MembershipView view) {
         return view;

@@ -253,6 +253,11 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
+    public boolean isOutdated(String workerName) {
+        return reports.isOutdated(workerName);
+    }
+
+    @Override
     public boolean hasDamagedReplicas(WorkerInfo worker) {
         return reports.hasDamagedReplicas(worker);
     }

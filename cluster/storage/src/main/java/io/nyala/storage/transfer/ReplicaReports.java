@@ -3,6 +3,7 @@ package io.nyala.storage.transfer;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Lane;
@@ -62,6 +63,9 @@ public final class ReplicaReports {
         }
     }
 
+    /** The feature level of the last release whose reports do not state one. */
+    private static final int MAX_UNREPORTED_LEVEL = 6;
+
     private final ClusterServices services;
     private final SuspectReplicas suspects;
     private final Map<String, Subscription> subscriptionsByName = new ConcurrentHashMap<>();
@@ -71,6 +75,9 @@ public final class ReplicaReports {
 
     /** The workers, this one included, that have reported themselves cut off from the catalog. */
     private final Set<String> cutOffNames = ConcurrentHashMap.newKeySet();
+
+    /** The supported feature levels of the workers whose current subscription has shown an earlier release. */
+    private final Map<String, Integer> earlierLevelsByName = new ConcurrentHashMap<>();
 
     /** Whether a subscription may have ended without a change of the membership view. */
     private final AtomicBoolean needsSubscriptions = new AtomicBoolean(true);
@@ -152,15 +159,23 @@ public final class ReplicaReports {
         }
     }
 
+    /** Whether workerName cannot commit, because it does not reach the catalog or is outdated. */
     public boolean isCutOff(String workerName) {
-        return cutOffNames.contains(workerName);
+        return cutOffNames.contains(workerName) || isOutdated(workerName);
+    }
+
+    /** As ReplicaStatus.isOutdated. */
+    public boolean isOutdated(String workerName) {
+        Integer level = earlierLevelsByName.get(workerName);
+        return level != null && level < services.metadata().getSnapshot().getFeatureLevel();
     }
 
     /** As ReplicaStatus.getMaintenanceView. */
     public MembershipView getMaintenanceView(MembershipView view) {
         MembershipView repairView = markFailedWorkers(view);
-        MembershipView connectedView =
-                cutOffNames.isEmpty() ? repairView : markWorkersDead(repairView, worker -> isCutOff(worker.name()));
+        MembershipView connectedView = cutOffNames.isEmpty() && earlierLevelsByName.isEmpty()
+                ? repairView
+                : markWorkersDead(repairView, worker -> isCutOff(worker.name()));
         return Stream.of(connectedView, repairView)
                 .filter(candidate -> !candidate.getAvailableWorkers().isEmpty())
                 .findFirst()
@@ -256,6 +271,7 @@ public final class ReplicaReports {
         Subscription subscription =
                 new Subscription(worker.incarnation(), connection, ReplicaReport.getDefaultInstance(), null);
         subscriptionsByName.put(worker.name(), subscription);
+        earlierLevelsByName.remove(worker.name());
         connection
                 .request(
                         ClusterServices.SUBSCRIBE_MESSAGE,
@@ -285,6 +301,9 @@ public final class ReplicaReports {
             failedDiskNames.remove(message.getSender().name());
         }
         setCutOff(message.getSender().name(), report.getIsCutOff());
+        int level = Math.max(report.getSupportedFeatureLevel(), MAX_UNREPORTED_LEVEL);
+        earlierLevelsByName.compute(
+                message.getSender().name(), (_, _) -> level < FeatureLevel.SUPPORTED ? level : null);
         subscriptionsByName.computeIfPresent(
                 message.getSender().name(),
                 (_, existing) ->

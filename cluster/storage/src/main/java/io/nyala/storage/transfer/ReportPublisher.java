@@ -1,5 +1,6 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.rpc.Connection;
 import io.nyala.storage.local.SuspectReplicas;
 import io.nyala.storage.proto.ReplicaReport;
@@ -30,7 +31,9 @@ final class ReportPublisher {
     private final Map<Connection, Boolean> acceptsDeltasBySubscriber = new ConcurrentHashMap<>();
 
     private final LongSet publishedIds = new LongOpenHashSet();
-    private ReplicaReport publishedHeader = ReplicaReport.getDefaultInstance();
+    private ReplicaReport publishedHeader = ReplicaReport.newBuilder()
+            .setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
+            .build();
 
     ReportPublisher(SuspectReplicas suspects) {
         this.suspects = suspects;
@@ -65,6 +68,7 @@ final class ReportPublisher {
         boolean hasTooManySuspects = suspects.getFileCount() > MAX_SUSPECT_COUNT;
         List<Long> changedIds = hasTooManySuspects ? List.of() : suspects.takeChangedIds(MAX_MESSAGE_FILE_COUNT);
         ReplicaReport header = state.toBuilder()
+                .setSupportedFeatureLevel(FeatureLevel.SUPPORTED)
                 .setIsComplete(
                         state.getIsComplete() && !hasTooManySuspects && changedIds.size() < MAX_MESSAGE_FILE_COUNT)
                 .build();

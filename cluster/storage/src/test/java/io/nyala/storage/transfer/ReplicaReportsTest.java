@@ -79,6 +79,33 @@ class ReplicaReportsTest {
         }
     }
 
+    /** The test's metadata has the current feature level, and the former worker reports as release 0.5 does. */
+    @Test
+    void aWorkerThatCannotApplyTheMetadataOwnsNoBackgroundWork(@TempDir Path root) throws InterruptedException {
+        try (TestWorkers workers = new TestWorkers(root, "current", "former", "observer")) {
+            workers.getWorker("former").transport().registerHandler(ClusterServices.SUBSCRIBE_MESSAGE, message -> {
+                message.getConnection()
+                        .send(
+                                ClusterServices.REPORT_MESSAGE,
+                                ReplicaReport.newBuilder().setIsComplete(true).build());
+                message.respond(Acknowledgement.getDefaultInstance());
+            });
+            startReports(workers, "current");
+            ReplicaReports reports = startReports(workers, "observer");
+            for (String name : List.of("current", "former")) {
+                waitUntil(() -> reports.isReplicaConfirmed(workers.getInfo(name), 0));
+            }
+
+            assertThat(reports.getMaintenanceView(workers.getWorker("observer")
+                                    .services()
+                                    .membership()
+                                    .getView())
+                            .getAvailableWorkers())
+                    .extracting(WorkerInfo::name)
+                    .containsExactly("current", "observer");
+        }
+    }
+
     private static List<Long> listConfirmedIds(ReplicaReports reports, WorkerInfo holder) {
         return LongStream.rangeClosed(0, INTACT_ID)
                 .filter(fileId -> reports.isReplicaConfirmed(holder, fileId))

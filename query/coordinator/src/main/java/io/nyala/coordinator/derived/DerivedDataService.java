@@ -176,6 +176,7 @@ public final class DerivedDataService {
     public CompletableFuture<DerivedStatusResponse> collectStatuses(DerivedStatusRequest request) {
         return environment.membership.getView().getWorkers().stream()
                 .filter(worker -> worker.state() != WorkerState.DEAD
+                        && !environment.replicas.isOutdated(worker.name())
                         && !worker.name()
                                 .equals(environment.transport.getLocalIdentity().name()))
                 .map(worker -> worker.getConnection(environment.transport, Lane.CONTROL)
