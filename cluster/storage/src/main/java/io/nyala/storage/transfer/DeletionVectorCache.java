@@ -10,6 +10,7 @@ import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.Lane;
 import io.nyala.storage.local.BlockChecksums;
 import io.nyala.storage.local.Disk;
@@ -206,6 +207,11 @@ public final class DeletionVectorCache {
         if (snapshot.isWriteClosed(FileIds.getWriteId(file.fileId()))
                 && file.replicaSetId() < snapshot.getReplicaSets().size()) {
             holderNames.addAll(snapshot.getReplicaSet(file.replicaSetId()).workerNames());
+        }
+        // The backup is no worker. Once a set has others, only they can tell whether the file is damaged or
+        // unreachable.
+        if (holderNames.size() > 1) {
+            holderNames.remove(RestoredState.BACKUP_MEMBER_NAME);
         }
         return holderNames;
     }

@@ -1,9 +1,12 @@
 package io.nyala.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.nyala.common.SqlState;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.Lane;
 import io.nyala.storage.TestWorkers;
 import io.nyala.storage.local.BlockChecksums;
@@ -97,6 +100,24 @@ class DeletionVectorCacheTest {
     @Test
     void readsBitmapsFromHoldersThatServeOnlyWholeFiles() {
         verifyBitmaps(1);
+    }
+
+    /** A restored set keeps the backup as a member while one of its files is missing, and has no other before its first copy. */
+    @Test
+    void fileThatNoWorkerOfARestoredSetHasCountsAsCorrupt() {
+        HOLDER_NAMES.forEach(name -> workers.corruptFile(file.fileId(), name));
+        DeletionVector vector =
+                new DeletionVector(0, bitmaps.getFirst().getLongCardinality(), file, offsets.getFirst());
+
+        assertThatThrownBy(() -> reader.readDeletedRows(vector, List.of(RestoredState.BACKUP_MEMBER_NAME, "a", "b"))
+                        .join())
+                .cause()
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED);
+        assertThatThrownBy(() -> createCache("a")
+                        .readDeletedRows(vector, List.of(RestoredState.BACKUP_MEMBER_NAME))
+                        .join())
+                .cause()
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.CONNECTION_FAILURE);
     }
 
     private void verifyBitmaps(int bitmapCount) {
