@@ -12,4 +12,4 @@ With the wide table as the probe side, with `generate_series`, with 500 copies o
 **Cost.** Such a batch is copied once more, into slices. Not timed. Batches of up to 128 columns are unchanged.
 
 **Test.** `PipelineCompilerTest.wideOutputOfAJoinIsSliced`, whose three wide cases failed without the fix. `projectionBoundsTheComputedValuesOfABatch` had required one batch for 501 columns. It now requires slices for those, and one batch for 128.
-Both bursts of the developer passed in two of two runs.
+Both bursts of the developer passed in two of two runs. The tester's script passed four bursts of joins, and one each of aggregates and windows.
