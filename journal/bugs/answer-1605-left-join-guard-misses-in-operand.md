@@ -9,8 +9,10 @@ A model developer found the same failure for an operand that uses only an enclos
 
 **Fix.** Every operand that can fail is guarded, unless it is computed from the subquery's columns alone, or is a constant that folds.
 
-**Tried.** Guarding constants that fold too. A query with three of them over 300,000 rows took 209 ms instead of 16 ms, in one run.
+**Tried.** Guarding constants that fold too, which caused [answer-1860](answer-1860-guarded-constant-is-quadratic.md).
 
-**Cost.** A guarded operand of an enclosing query is compared for each row, like a column. That was not timed.
+**Cost.** A guarded operand that can fail and uses only an enclosing query, or the left side, is now compared for each row, as a column of the row always was. `IN` took the same time. `> ALL` runs for each pair of rows:
+`CASE WHEN v > 0 THEN outer.x + 300000 > ALL (SELECT k FROM b) END` on 200,000 rows each exceeded 6 s, against 0.17 s and, in a `LEFT JOIN`, 0.04 s before, in one run each. Computing the operand in the enclosing query or outside `CASE` should avoid that.
+Keeping that filter would need an evaluation that defers the operand's error, or a second read of the guarded rows. Neither was built.
 
 **Test.** The last four cases of `subquery/guards.slt`, which PostgreSQL runs too. Three failed before. They replace `SubqueryGuardTest`, and check the rows as well. Of 1,296 generated queries, 41 no longer fail, and the others have the rows that they had.

@@ -12,6 +12,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
+import io.nyala.function.expression.Expressions;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Privilege;
@@ -27,7 +28,9 @@ import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
 import io.nyala.plan.ColumnAllocator;
+import io.nyala.plan.PlanNode.DependentJoin;
 import io.nyala.plan.PlanNode.Values;
+import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -196,6 +199,19 @@ class AnalyzerTest {
                 .isEqualTo(DataType.ofNumeric(8, 2));
         assertThat(analyzeSql("owner", sql).getResultColumns().getFirst().type())
                 .isEqualTo(DataType.BIGINT);
+    }
+
+    /** A comparison without a column of the left side becomes a filter of the subquery. With the guard it runs for each pair of rows. */
+    @ParameterizedTest
+    @CsvSource({"1 + 2, false", "1 / 0, true"})
+    void aConstantOperandOfAllIsGuardedOnlyIfItFails(String operand, boolean isGuarded) {
+        String sql =
+                "SELECT CASE WHEN id > 0 THEN %s > ALL (SELECT id FROM shipment) END FROM shipment".formatted(operand);
+        DependentJoin join = PlanTraversal.findNodes(analyzeSql("owner", sql).root(), DependentJoin.class)
+                .getFirst();
+
+        assertThat(join.left().getOutputColumns().stream().anyMatch(Expressions.getColumns(join.condition())::contains))
+                .isEqualTo(isGuarded);
     }
 
     /** No release before 0.6 recorded the fields when a column was added. */
