@@ -48,8 +48,11 @@ final class ExpiryTracker {
             return OptionalLong.empty();
         }
         retirementSamples.removeIf(sample -> sample.version() < versions.first());
-        if (retirementSamples.isEmpty() || retirementSamples.getLast().version() < versions.last()) {
-            retirementSamples.add(new Sample(clock.getNanos(), versions.last()));
+        // Queries still see the rows that a commit above maxVersion has removed, so its grace period has not begun.
+        long lastVersion = Math.min(versions.last(), maxVersion);
+        if (lastVersion >= versions.first()
+                && (retirementSamples.isEmpty() || retirementSamples.getLast().version() < lastVersion)) {
+            retirementSamples.add(new Sample(clock.getNanos(), lastVersion));
         }
         LongStream expiredVersions = retirementSamples.stream()
                 .takeWhile(sample -> clock.getNanos() - sample.nanos()

@@ -18,15 +18,15 @@ class ExpiryTrackerTest {
     private static final int TABLE_ID = 20_000;
     private static final long KIB = 1024;
 
-    private final ExpiryTracker tracker = new ExpiryTracker(new CatalogConfig(Path.of("unused"), List.of()), () -> 0);
+    private final CatalogConfig config = new CatalogConfig(Path.of("unused"), List.of());
+    private long nowNanos;
+    private final ExpiryTracker tracker = new ExpiryTracker(config, () -> nowNanos);
     private MetadataState state =
             MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", null));
 
     @Test
     void oldestUndoEntriesExpireEarlyOnlyIfTheyExceedTheirShareOfTheHeap() {
-        List<Column> columns = List.of(new Column(1, "weight", DataType.INTEGER, false));
-        commitChange(
-                new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of()));
+        createTable();
         for (int index = 0; index < 99; index++) {
             commitChange(new Change.RenameColumn(TABLE_ID, 1, "weight_" + index));
         }
@@ -36,6 +36,26 @@ class ExpiryTrackerTest {
         assertThat(tracker.findPurgeVersion(state, version, 30 * KIB)).hasValue(version - 30);
         assertThat(tracker.findPurgeVersion(state, version, 0)).hasValue(version - 1);
         assertThat(tracker.findPurgeVersion(state, version - 31, 30 * KIB)).isEmpty();
+    }
+
+    @Test
+    void gracePeriodStartsWhenItsCommitIsVisible() {
+        createTable();
+        commitChange(new Change.RenameColumn(TABLE_ID, 1, "mass"));
+        long version = state.getVersion();
+        assertThat(tracker.findPurgeVersion(state, version - 1, Long.MAX_VALUE)).isEmpty();
+
+        nowNanos += config.deletionGracePeriod().toNanos();
+        assertThat(tracker.findPurgeVersion(state, version, Long.MAX_VALUE)).hasValue(version - 1);
+
+        nowNanos += config.deletionGracePeriod().toNanos();
+        assertThat(tracker.findPurgeVersion(state, version, Long.MAX_VALUE)).hasValue(version);
+    }
+
+    private void createTable() {
+        List<Column> columns = List.of(new Column(1, "weight", DataType.INTEGER, false));
+        commitChange(
+                new Change.CreateTable(TABLE_ID, Schema.PUBLIC_ID, "t", Role.ADMINISTRATOR_ID, columns, List.of()));
     }
 
     private void commitChange(Change change) {
