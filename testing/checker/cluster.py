@@ -31,6 +31,7 @@ Connection = psycopg.Connection[tuple[Any, ...]]
 Link = tuple[str, str]
 COMMAND_TIMEOUT_SECONDS = 180
 START_TIMEOUT_SECONDS = 60
+DEFAULT_GRACE_PERIOD_SECONDS = 2 * 3600
 NAMESPACE_LIFETIME_SECONDS = 3600
 SUBNET_PREFIX = "10.77.0"
 FIRST_HOST_NUMBER = 10
@@ -256,13 +257,16 @@ class Cluster:
         """Kills the nodes, and discards their unsynced writes. Peers get no reset until restore_links."""
         name_list = list(names)
         self.send_signal(name_list, signal.SIGSTOP)
-        disks = [self._disks[name] for name in name_list if name in self._disks]
+        disks = self.list_disks(name_list)
         for disk in disks:
             disk.discard_unsynced_writes()
         self.cut_links(list_links(name_list, self.list_names()))
         self.kill_nodes(name_list)
         for disk in disks:
             disk.remount_image()
+
+    def list_disks(self, names: Iterable[str]) -> list[LoopDisk]:
+        return [self._disks[name] for name in names if name in self._disks]
 
     def run_recovery(self, worker_name: str, *arguments: str) -> str:
         return self.run_command(
@@ -272,6 +276,12 @@ class Cluster:
     def list_witnesses(self) -> list[str]:
         with self.open_connection(self.list_names("worker")[0]) as connection:
             return [row[0] for row in connection.execute("SELECT name FROM system.nodes WHERE is_witness")]
+
+    def get_lifecycle(self, coordinator_name: str, name: str) -> str:
+        with self.open_connection(coordinator_name) as connection:
+            return str(
+                connection.execute("SELECT lifecycle FROM system.nodes WHERE name = %s", [name]).fetchall()[0][0]
+            )
 
     def cut_links(self, links: Iterable[Link], verdict: str = DROP) -> None:
         """Applies the nftables statement verdict to the packets of each (source, target), in target's namespace."""
@@ -321,6 +331,10 @@ class Cluster:
         self.removed_names.add(name)
         self.earlier_commands.pop(name, None)
         return output
+
+    def get_grace_period_seconds(self) -> int:
+        """The setting deletion-grace-period must have the unit s."""
+        return int(self.settings.get("deletion-grace-period", str(DEFAULT_GRACE_PERIOD_SECONDS)).removesuffix("s"))
 
     def get_authority_path(self) -> Path:
         return self.directory / "tls" / "authority.pem"

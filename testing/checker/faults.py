@@ -6,6 +6,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -21,6 +22,10 @@ UPGRADE_MARGIN_SECONDS = 90
 """A run goes on for this long after the start of its last upgrade."""
 DAMAGE_SECONDS = 20
 PACKET_LOSS = "numgen random mod 100 < 20 drop"
+FAULTS_WITHOUT_HEALTH = (
+    "worker_restart worker_terminate worker_cut worker_pause worker_old_disk worker_link_cut catalog_restart mixed_kill"
+    " cluster_kill"
+).split()
 ALIVE_METRIC = 'nyala_workers{state="alive"}'
 
 
@@ -54,6 +59,15 @@ class FaultInjector(OperatorProcedures):
             "rolling_restart": self._restart_nodes_in_sequence,
             "catalog_terminate": lambda: self._kill_nodes(self._choose_nodes("catalog", 1), 0, signal.SIGTERM),
             "health_kill_with_two_worker_pauses": lambda: self._pause_worker_without_health(2),
+            "health_and_worker_kill": lambda: self._kill_nodes(["health", *self._choose_nodes("worker")], 14),
+            "health_and_worker_power_loss": lambda: self._cut_power(["health", *self._choose_nodes("worker")]),
+            "health_and_worker_cut": lambda: self._isolate_nodes(
+                ["health", *self._choose_nodes("worker", 1)], cluster.list_names()
+            ),
+            "health_kill_with_worker_disk": self._replace_disk_without_health,
+            "faults_without_health": self._inject_faults_without_health,
+            "worker_removal_with_faults": self._remove_worker_during_faults,
+            "disk_errors_and_power_loss": self._fail_disks,
             "health_cut": lambda: self._isolate_nodes(["health"], cluster.list_names()),
             "services_cut": lambda: self._isolate_nodes(
                 ["health", *cluster.list_names("catalog")], cluster.list_names("worker")
@@ -228,6 +242,63 @@ class FaultInjector(OperatorProcedures):
         self._pause_nodes(self._choose_nodes("worker", worker_count), 20)
         self._cluster.start_nodes(["health"])
 
+    def _replace_disk_without_health(self) -> None:
+        self._fault.node_names += ["health", *(names := self._choose_nodes("worker", 1))]
+        self._cluster.kill_nodes(["health", *names])
+        self._replace_any_disk(names[0])
+        self._cluster.start_nodes(names, 15)
+        time.sleep(5)
+        self._cluster.start_nodes(["health"])
+
+    def _inject_faults_without_health(self) -> None:
+        """Records each inner fault by itself. The cluster must recover from it while the health service is still down."""
+        outer_fault = self._fault
+        outer_fault.node_names.append("health")
+        self._cluster.kill_nodes(["health"])
+        self._cluster.removed_names.add("health")
+        all(map(self._inject_fault, self._random.sample(FAULTS_WITHOUT_HEALTH, 4)))
+        self._cluster.removed_names.remove("health")
+        self._cluster.start_nodes(["health"])
+        self._fault = outer_fault
+
+    def _remove_worker_during_faults(self) -> None:
+        """Repeats node remove until it succeeds, injects a fault during its first attempt, and then adds a worker."""
+        cluster = self._cluster
+        name, coordinator_name = self._choose_nodes("worker", 2)
+        victim_name = self._random.choice([name, coordinator_name, *cluster.list_names()])
+        action = self._random.choice(["kill", "pause", "cut", "erase"])
+        self._fault.node_names = [name, victim_name]
+        self._fault.notes.append(action)
+
+        def try_removal() -> bool:
+            try:
+                cluster.remove_worker(name, coordinator_name)
+            except CommandError as error:
+                self._fault.notes.append(str(error)[-160:])
+            return name in cluster.removed_names
+
+        with ThreadPoolExecutor(1) as executor:
+            removal = executor.submit(wait_until, try_removal, RECOVERY_TIMEOUT_SECONDS, 2)
+            wait_until(lambda: removal.done() or cluster.get_lifecycle(coordinator_name, name) != "active", 20, 0.05)
+            time.sleep(self._random.uniform(0, 1))
+            if action == "pause":
+                self._pause_nodes([victim_name], 9)
+            elif action == "cut":
+                self._isolate_nodes([victim_name], cluster.list_names())
+            else:
+                cluster.kill_nodes([victim_name])
+                if action == "erase":
+                    cluster.erase_disk(victim_name)
+                cluster.start_nodes([victim_name], 0)
+            if not removal.result():
+                raise TimeoutError(f"{name} was not removed: {self._fault.notes[-1]}")
+        cluster.kill_nodes([name])
+        cluster.erase_disk(name)
+        time.sleep(3)
+        cluster.start_cluster(len(cluster.list_names("worker")) + len(cluster.removed_names) + 1)
+        self._fault.node_names.append(new_name := cluster.list_names("worker")[-1])
+        cluster.save_disk(new_name)
+
     def _recover_with_lagging_quorum(self) -> None:
         """Reverts one catalog and one witness disk. Lagging nodes start with those two, and the others 12 s later."""
         cluster = self._cluster
@@ -254,6 +325,25 @@ class FaultInjector(OperatorProcedures):
         time.sleep(self._random.choice([0, 2, 8]))
         self._cluster.restore_links()
         self._cluster.start_nodes(names)
+
+    def _choose_disk_owners(self) -> list[str]:
+        cluster = self._cluster
+        return self._random.choice(
+            [
+                cluster.list_names(),
+                cluster.list_names("worker"),
+                cluster.list_names("catalog"),
+                self._choose_mixed_nodes(),
+            ]
+        )
+
+    def _fail_disks(self) -> None:
+        """Running nodes lose their unsynced writes and get EIO, so a write that they still acknowledge is lost."""
+        self._fault.notes += (names := self._choose_disk_owners())
+        for disk in self._cluster.list_disks(names):
+            disk.discard_unsynced_writes()
+        time.sleep(self._choose_duration())
+        self._cut_power(self._cluster.list_names())
 
     def _cut_power_during_recovery(self) -> None:
         cluster = self._cluster

@@ -11,7 +11,7 @@ LOST_TRANSACTION_SECONDS = 15
 REPLY_DELAY_SECONDS = 1
 """The maximum time from the abort of a deadlock victim until its client has recorded the error."""
 LOCKING_KEYWORDS = ("UPDATE ", "DELETE ", "VACUUM FULL ")
-ROW_CHANGE_TABLES = ("lists", "moving", "register", "materialized", "refill")
+ROW_CHANGE_TABLES = ("lists", "moving", "register", "materialized", "refill", "expiring")
 
 
 def list_written_tables(operation: Operation) -> list[str]:
@@ -33,6 +33,8 @@ def list_written_tables(operation: Operation) -> list[str]:
             return [names.get(suffix, "loads")]
         case "ordered_change" | "ordered_write":
             return [request["schema"]]
+        case "removal" | "extension":
+            return ["expiring"]
         case "lock":
             return list(request["tables"])
     return []
@@ -50,7 +52,7 @@ def find_wait_edge(operation: Operation) -> tuple[str, str] | None:
         sql = " ".join(list_restructurings(0)[operation.request["form"]])
         can_hold_and_wait = any(keyword in sql for keyword in LOCKING_KEYWORDS)
     else:
-        can_hold_and_wait = any(table in ROW_CHANGE_TABLES or table.startswith("bulk_") for table in tables)
+        can_hold_and_wait = any(table in ROW_CHANGE_TABLES or table.startswith(("bulk_", "large_")) for table in tables)
     return (tables[0], tables[-1]) if can_hold_and_wait else None
 
 

@@ -215,6 +215,20 @@ def clear_copied_collections(history: History, source: str) -> None:
 
 
 Plant = tuple[str, Callable[[History], None]]
+
+
+def change_large_total(history: History) -> None:
+    choose_read(history, "large_plain")[0].reply["groups"]["1"][2] += 1
+
+
+def drop_unexpired_row(history: History, source: str) -> None:
+    """Removes one of the two rows of an element that no client has changed."""
+    changed_elements = {str(element) for o in history.operations for element in o.request.get("elements", [])}
+    reads = [o.reply["counts"] for o in history.operations if o.request.get("source") == source and o.outcome == "ok"]
+    counts, element = generator.choice([(counts, e) for counts in reads for e in counts if e not in changed_elements])
+    counts[element] = 1
+
+
 MAIN_PLANTS: list[Plant] = [
     ("P2.missing_write", lambda history: remove_acknowledged_element(history, "stream")),
     ("P2.missing_write", lambda history: remove_acknowledged_element(history, "lists")),
@@ -266,6 +280,15 @@ PLANTS_BY_WORKLOAD: dict[str, list[Plant]] = {
         ("G10.change_missed", lambda history: misorder_change(history, "unknown", "40003")),
         ("P2.abandoned_change", lambda history: misorder_change(history, "unknown", "timeout")),
     ],
+    "large": [
+        ("P1.large_content", change_large_total),
+        ("P2.missing_write", lambda history: remove_acknowledged_element(history, "large")),
+    ],
+    "expiry": [
+        ("K15.row_count", lambda history: drop_unexpired_row(history, "expiring")),
+        ("K15.row_count", lambda history: drop_unexpired_row(history, "expiring_view")),
+    ],
+    "long": [("P2.missing_write", lambda history: remove_acknowledged_element(history, "long"))],
     "locking": [],
     "backup": [("P2.missing_write", lambda history: clear_copied_collections(history, "backup"))],
     "export": [("P2.missing_write", lambda history: clear_copied_collections(history, "export"))],

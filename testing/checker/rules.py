@@ -13,19 +13,22 @@ from itertools import pairwise
 from pathlib import Path
 
 from bulk_workload import EXPECTED_FINGERPRINT
+from cluster import DEFAULT_GRACE_PERIOD_SECONDS
+from expiry_workload import check_expiry
 from history import History, Operation, load_history
+from large_workload import compute_groups
 from locks import has_concurrent_writer, has_wait_cycle
 from reads import UNKNOWN_VERSION
 from schema import DEFINITION_REGISTERS, KEYS_PER_WINDOW, LIST_ROW_COUNT, UPSERT_WRITER_COUNT
 
 Violation = tuple[str, str]
-GRACE_PERIOD_SECONDS = 2 * 3600
 FAULT_MARGIN_SECONDS = 8
 MAX_STATEMENT_SECONDS = 15
 BULK_EXECUTION_SECONDS = 30
-READ_KINDS = ("read", "temporary_read", "order_read")
+READ_KINDS = ("read", "temporary_read", "order_read", "expiry_read")
 OUTAGE_STATES = {None, "57P03", "40003", "08006", "57P01"}
-FREEZING_FAULT_PATTERN = re.compile("pause|power_loss|witnesses|fork|client_cut|save_disks")
+DISK_STATES = {"58030", "XX001"}
+FREEZING_FAULT_PATTERN = re.compile("pause|power_loss|removal|witnesses|fork|client_cut|save_disks")
 """Matches the kinds of fault in which a worker stops answering its own clients without closing their connections."""
 
 
@@ -103,7 +106,7 @@ def check_collections(history: History) -> Iterator[Violation]:
                         )
     for name, entries in observations.items():
         entries.sort(key=lambda entry: entry[:2])
-        is_ordered = name.startswith(("lists", "moving"))
+        is_ordered = name.startswith(("lists", "moving", "large"))
         for (version, _, elements, _), (later_version, _, later_elements, read) in pairwise(entries):
             is_contained = (
                 later_elements[: len(elements)] == elements if is_ordered else set(elements) <= set(later_elements)
@@ -250,7 +253,7 @@ def check_sessions(history: History) -> Iterator[Violation]:
         if (
             operation.sql_state == "72000"
             and operation.end_time - operation.request.get("original_start_time", operation.start_time)
-            < GRACE_PERIOD_SECONDS - 2
+            < operation.request.get("grace_period_seconds", DEFAULT_GRACE_PERIOD_SECONDS) - 2
         ):
             yield "T20.expired_early", f"{operation.error_message}: {describe_operation(operation)}"
 
@@ -260,6 +263,10 @@ def check_fingerprints(history: History) -> Iterator[Violation]:
         for name, fingerprint in read.reply.get("fingerprints", {}).items():
             if fingerprint != EXPECTED_FINGERPRINT:
                 yield "P1.bulk_content", f"{name} has {fingerprint}, expected {EXPECTED_FINGERPRINT}: {describe_operation(read)}"
+        if "groups" in read.reply:
+            table = read.request["subject"]
+            if read.reply["groups"] != (expected := compute_groups(table, read.reply["collections"][table])):
+                yield "P1.large_content", f"{read.reply['groups']}, expected {expected}: {describe_operation(read)}"
     for operation in (operation for operation in history.operations if operation.kind == "assign"):
         if operation.reply.get("row_count") != operation.reply.get("expected_row_count"):
             yield "T11.row_count", f"{operation.reply}: {describe_operation(operation)}"
@@ -289,7 +296,7 @@ def is_expected_conflict(operation: Operation) -> bool:
         return True
     match operation.sql_state:
         case "timeout":
-            return operation.kind in ("append", "assign", "ordered_change")
+            return operation.kind not in (*READ_KINDS, "restructure", "temporary_write", "ordered_write")
         case "23505":
             return collection_name.startswith("claim/")
         case "57014":
@@ -316,7 +323,8 @@ def check_availability(history: History) -> Iterator[Violation]:
         context = f"{describe_operation(operation)} {operation.error_message} during {[(f.kind, f.node_names) for f in faults]}"
         is_read = operation.kind in READ_KINDS
         if operation.outcome != "ok" and not is_expected_conflict(operation):
-            if operation.sql_state not in OUTAGE_STATES:
+            has_disk_errors = any(fault.kind.startswith("disk_errors") for fault in faults)
+            if operation.sql_state not in OUTAGE_STATES | (DISK_STATES if has_disk_errors else set()):
                 yield f"P6.error_{operation.sql_state}", context
             elif not faults:
                 yield "P6.error_without_fault", context
@@ -354,6 +362,7 @@ def find_violations(history: History) -> list[Violation]:
         check_totals,
         check_sessions,
         check_fingerprints,
+        check_expiry,
         check_write_order,
         check_availability,
         check_deadlocks,

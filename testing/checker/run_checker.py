@@ -13,10 +13,13 @@ from backup_workload import BackupWorkload, DamagedBackupWorkload
 from bulk_workload import BulkWorkload
 from client import open_client
 from cluster import Cluster, enter_private_network, wait_until
+from expiry_workload import ExpiryWorkload
 from export_workload import ExportWorkload
 from faults import FaultInjector
 from history import Recorder
+from large_workload import LargeWorkload
 from locking_workload import LockingWorkload
+from long_workload import LongWorkload
 from ordering_workload import OrderingWorkload
 from rules import report_history
 from session import ClientPool
@@ -26,6 +29,9 @@ from workload import Workload
 POOL_TYPES: dict[str, type[ClientPool]] = {
     "main": Workload,
     "bulk": BulkWorkload,
+    "large": LargeWorkload,
+    "expiry": ExpiryWorkload,
+    "long": LongWorkload,
     "ordering": OrderingWorkload,
     "locking": LockingWorkload,
     "backup": BackupWorkload,

@@ -262,6 +262,7 @@ class Workload(ClientPool):
                 request = earlier.request | {
                     "as_of": earlier.reply["version"],
                     "original_start_time": earlier.start_time,
+                    "grace_period_seconds": self.cluster.get_grace_period_seconds(),
                 }
                 session.run_operation("read", request, partial(read_subject, request))
 
