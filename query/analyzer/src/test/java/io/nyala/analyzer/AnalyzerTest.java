@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -257,6 +258,20 @@ class AnalyzerTest {
 
         assertThat(catchError("owner", "TABLE expanded").getSqlState())
                 .isEqualTo(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    }
+
+    /** Each level would otherwise double the analyses of those below it. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void theGainedFieldsOfEachNestedViewAreInferredOnce() {
+        int levelCount = 40;
+        createEarlierView(DEPOT_ID, "level_0", "SELECT shipment AS r FROM shipment");
+        for (int level = 1; level <= levelCount; level++) {
+            createEarlierView(DEPOT_ID + level, "level_" + level, "SELECT * FROM level_" + (level - 1));
+        }
+
+        assertThat(analyzeSql("owner", "TABLE level_" + levelCount).getResultColumns())
+                .hasSize(1);
     }
 
     private ViewMetadata createEarlierViewOfPairs(String sql) {

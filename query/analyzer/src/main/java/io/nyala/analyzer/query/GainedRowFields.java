@@ -1,13 +1,16 @@
 package io.nyala.analyzer.query;
 
 import io.nyala.analyzer.context.AnalysisContext;
+import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.analyzer.scope.Scope;
 import io.nyala.analyzer.scope.StatementState;
 import io.nyala.analyzer.scope.ViewExpansion;
 import io.nyala.analyzer.scope.ViewExpansion.GainedFieldCounter;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.ViewMetadata;
 import io.nyala.parser.SqlParser;
 import java.util.ArrayList;
@@ -24,9 +27,15 @@ public final class GainedRowFields {
     private final ViewMetadata view;
     private final AnalysisContext context;
     private final List<ViewExpansion> enclosingViews;
+    private final Map<Integer, GainedFieldCounter> countersByViewId;
     private final List<String> columnNames;
 
-    private GainedRowFields(ViewMetadata view, AnalysisContext context, List<ViewExpansion> enclosingViews) {
+    private GainedRowFields(
+            ViewMetadata view,
+            AnalysisContext context,
+            List<ViewExpansion> enclosingViews,
+            Map<Integer, GainedFieldCounter> countersByViewId) {
+        this.countersByViewId = countersByViewId;
         this.view = view;
         this.context = context;
         this.enclosingViews = enclosingViews;
@@ -37,17 +46,29 @@ public final class GainedRowFields {
     /** Returns an expansion of view that omits such fields. If they are ambiguous, its analysis fails with 55000. */
     public static ViewExpansion createExpansion(
             ViewMetadata view, AnalysisContext context, List<ViewExpansion> enclosingViews) {
-        ViewExpansion expansion = new ViewExpansion(view, context);
-        boolean mayExpandRows = !expansion.getBindings().bindsRowFields()
-                && view.getDefinition().sqlText().contains("*")
+        Map<Integer, GainedFieldCounter> countersByViewId = enclosingViews.isEmpty()
+                ? new HashMap<>()
+                : enclosingViews.getLast().getCountersByViewId();
+        // An inference analyzes the nested views, which adds their counters to the map.
+        GainedFieldCounter counter = countersByViewId.get(view.getId());
+        if (counter == null) {
+            counter = mayExpandRows(view, context.snapshot())
+                    ? new GainedRowFields(view, context, enclosingViews, countersByViewId).inferCounter()
+                    : GainedFieldCounter.NONE;
+            countersByViewId.put(view.getId(), counter);
+        }
+        return new ViewExpansion(view, context, counter, countersByViewId);
+    }
+
+    /** Whether view has an asterisk, reads a view that returns rows, and has no record of their fields from its definition. */
+    public static boolean mayExpandRows(ViewMetadata view, MetadataSnapshot snapshot) {
+        return view.getDefinition().sqlText().contains("*")
                 && view.getDefinition().dependencies().stream()
-                        .flatMap(dependency -> context.snapshot().findRelation(dependency.relationId()).stream())
+                        .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
                         .filter(ViewMetadata.class::isInstance)
                         .flatMap(relation -> relation.getColumns().stream())
-                        .anyMatch(column -> RelationResolver.containsRecord(column.type()));
-        return mayExpandRows
-                ? new ViewExpansion(view, context, new GainedRowFields(view, context, enclosingViews).inferCounter())
-                : expansion;
+                        .anyMatch(column -> RelationResolver.containsRecord(column.type()))
+                && !ViewBindings.readBindings(snapshot, view).bindsRowFields();
     }
 
     private GainedFieldCounter inferCounter() {
@@ -92,10 +113,10 @@ public final class GainedRowFields {
                 .count();
     }
 
-    /** Returns null if the analysis fails. Checks no privilege. */
+    /** Returns null if the text is invalid with counter. Checks no privilege. */
     private @Nullable List<String> findOutputNames(GainedFieldCounter counter) {
         List<ViewExpansion> views = new ArrayList<>(enclosingViews);
-        views.add(new ViewExpansion(view, context, counter));
+        views.add(new ViewExpansion(view, context, counter, countersByViewId));
         StatementState state = StatementState.createForPrinting(context, null, QueryAnalyzer::analyzeQuery);
         try {
             return QueryAnalyzer.analyzeQuery(
@@ -105,7 +126,10 @@ public final class GainedRowFields {
                     .stream()
                     .map(Field::name)
                     .toList();
-        } catch (NyalaException _) {
+        } catch (NyalaException e) {
+            if (e.hasKind(ErrorKind.CANCELLATION) || e.hasKind(ErrorKind.NO_MEMORY)) {
+                throw e;
+            }
             return null;
         }
     }

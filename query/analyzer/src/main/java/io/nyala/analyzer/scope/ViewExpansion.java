@@ -8,8 +8,10 @@ import io.nyala.analyzer.context.ViewDialect;
 import io.nyala.analyzer.scope.Namespace.Field;
 import io.nyala.metadata.relation.ViewMetadata;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -26,20 +28,33 @@ public final class ViewExpansion {
     private final ViewBindings bindings;
     private final LiteralBinder literalBinder;
     private final GainedFieldCounter gainedFieldCounter;
+    private final Map<Integer, GainedFieldCounter> countersByViewId;
 
     /** The relations whose whole row the text has used so far. Their bindings have all columns that the text knows. */
     private final Set<Integer> wholeRowRelationIds = new HashSet<>();
 
     public ViewExpansion(ViewMetadata view, AnalysisContext context) {
-        this(view, context, GainedFieldCounter.NONE);
+        this(view, context, GainedFieldCounter.NONE, new HashMap<>());
     }
 
-    /** @param gainedFieldCounter asked only about the rows of other views, and only without ViewBindings.bindsRowFields */
-    public ViewExpansion(ViewMetadata view, AnalysisContext context, GainedFieldCounter gainedFieldCounter) {
+    /**
+     * @param gainedFieldCounter asked only about the rows of other views, and only without ViewBindings.bindsRowFields
+     * @param countersByViewId those that have been inferred, shared by all expansions within the outermost one
+     */
+    public ViewExpansion(
+            ViewMetadata view,
+            AnalysisContext context,
+            GainedFieldCounter gainedFieldCounter,
+            Map<Integer, GainedFieldCounter> countersByViewId) {
+        this.countersByViewId = countersByViewId;
         this.view = view;
         this.gainedFieldCounter = gainedFieldCounter;
         this.bindings = ViewBindings.readBindings(context.snapshot(), view);
         this.literalBinder = LiteralBinder.createForView(view, bindings, context);
+    }
+
+    public Map<Integer, GainedFieldCounter> getCountersByViewId() {
+        return countersByViewId;
     }
 
     public ViewMetadata getView() {

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.analyzer.context.ViewBindings;
+import io.nyala.analyzer.query.GainedRowFields;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -44,6 +45,9 @@ final class UnboundViews {
         for (Change change : changes) {
             findRelationWithChangedNames(snapshot, change).ifPresent(relation -> {
                 for (ViewMetadata view : listIndirectReaders(views, relation.getId())) {
+                    if (change instanceof Change.AddColumn && !GainedRowFields.mayExpandRows(view, snapshot)) {
+                        continue;
+                    }
                     ViewBindings bindings = Objects.requireNonNullElseGet(
                             bindingsByViewId.get(view.getId()), () -> ViewBindings.readBindings(snapshot, view));
                     ViewBindings newBindings = bindings.addRowRelation(relation);

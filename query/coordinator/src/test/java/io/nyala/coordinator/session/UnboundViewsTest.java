@@ -19,26 +19,36 @@ class UnboundViewsTest {
     private static final int OWNER_ID = 20_000;
     private static final int SCHEMA_ID = 20_001;
     private static final int TABLE_ID = 20_002;
-    private static final int INNER_VIEW_ID = 20_003;
-    private static final int OUTER_VIEW_ID = 20_004;
+    private static final int ROW_VIEW_ID = 20_003;
+    private static final int EXPANDING_VIEW_ID = 20_004;
+    private static final int PLAIN_VIEW_ID = 20_005;
     private static final List<Column> COLUMNS = List.of(new Column(1, "kg", DataType.INTEGER, false));
 
     @Test
-    void firstAddedColumnRecordsTheFormerFieldsInAnIndirectReader() {
+    void firstAddedColumnRecordsTheFormerFieldsOnlyInAViewThatMayExpandThem() {
+        List<Column> rowColumns =
+                List.of(new Column(1, "parcels", DataType.ofRecord(List.of(DataType.INTEGER)), false));
         MetadataSnapshot snapshot = Snapshots.createEmpty()
                 .withUncommitted(List.of(
                         new Change.CreateRole(new Role(OWNER_ID, "owner", false, true, null, List.of())),
                         new Change.CreateSchema(SCHEMA_ID, "freight", OWNER_ID),
                         new Change.CreateTable(TABLE_ID, SCHEMA_ID, "parcels", OWNER_ID, COLUMNS, List.of()),
-                        createView(INNER_VIEW_ID, "inner_view", "parcels", TABLE_ID),
-                        createView(OUTER_VIEW_ID, "outer_view", "inner_view", INNER_VIEW_ID)));
+                        createView(ROW_VIEW_ID, "SELECT parcels FROM parcels", rowColumns, TABLE_ID),
+                        createView(
+                                EXPANDING_VIEW_ID, "SELECT (parcels).* FROM view_" + ROW_VIEW_ID, COLUMNS, ROW_VIEW_ID),
+                        createView(
+                                PLAIN_VIEW_ID, "SELECT * FROM view_" + EXPANDING_VIEW_ID, COLUMNS, EXPANDING_VIEW_ID)));
 
         snapshot = addColumn(addColumn(snapshot, 2, "cost"), 3, "tax");
 
-        assertThat(ViewBindings.readBindings(snapshot, (ViewMetadata)
-                                snapshot.findRelation(OUTER_VIEW_ID).orElseThrow())
+        assertThat(ViewBindings.readBindings(snapshot, getView(snapshot, EXPANDING_VIEW_ID))
                         .rowRelations())
                 .containsExactly(new ViewBindings.BoundRelation(TABLE_ID, "", "", Map.of(1, "kg")));
+        assertThat(getView(snapshot, PLAIN_VIEW_ID).hasBindings()).isFalse();
+    }
+
+    private static ViewMetadata getView(MetadataSnapshot snapshot, int viewId) {
+        return (ViewMetadata) snapshot.findRelation(viewId).orElseThrow();
     }
 
     private static MetadataSnapshot addColumn(MetadataSnapshot snapshot, int columnId, String name) {
@@ -46,15 +56,15 @@ class UnboundViewsTest {
                 () -> snapshot, List.of(new Change.AddColumn(TABLE_ID, columnId, name, DataType.INTEGER, false)))));
     }
 
-    private static Change createView(int viewId, String name, String sourceName, int sourceId) {
+    private static Change createView(int viewId, String sql, List<Column> columns, int sourceId) {
         return new Change.CreateView(
                 viewId,
                 SCHEMA_ID,
-                name,
+                "view_" + viewId,
                 OWNER_ID,
                 new ViewDefinition(
-                        "SELECT kg FROM " + sourceName,
-                        COLUMNS,
+                        sql,
+                        columns,
                         List.of("freight"),
                         List.of(new ViewDefinition.Dependency(sourceId, List.of(1)))));
     }
