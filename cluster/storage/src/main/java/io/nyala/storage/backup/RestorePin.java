@@ -1,5 +1,6 @@
 package io.nyala.storage.backup;
 
+import io.nyala.common.DurableFiles;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.PathFile;
@@ -9,9 +10,12 @@ import io.nyala.metadata.store.StateArchive;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.local.BackupDirectory;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class RestorePin {
     private static final Logger LOG = LoggerFactory.getLogger(RestorePin.class);
     private static final String FILE_NAME = "restore-pin";
+    private static final String ORIGIN_FILE_NAME = "restore-pin-origin";
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
     private RestorePin() {}
@@ -47,7 +52,15 @@ public final class RestorePin {
     }
 
     static void savePath(Path catalogDataDirectory, Path pin) throws IOException {
-        PathFile.writePath(catalogDataDirectory.resolve(FILE_NAME), pin);
+        Path file = catalogDataDirectory.resolve(FILE_NAME);
+        PathFile.writePath(file, pin);
+        DurableFiles.replaceFile(file.resolveSibling(ORIGIN_FILE_NAME), readIdentity(file));
+    }
+
+    /** Returns bytes that differ for each copy of file. */
+    private static byte[] readIdentity(Path file) throws IOException {
+        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+        return (attributes.fileKey() + " " + attributes.creationTime()).getBytes(StandardCharsets.UTF_8);
     }
 
     /** Deletes the pin that savePath stored, if any, once isComplete. It uses its own thread, since a mount may block. */
@@ -61,10 +74,16 @@ public final class RestorePin {
                 ::interrupt;
     }
 
-    /** Deletes the pin that savePath stored, if any, for a restore that is given up. */
+    /** Deletes the pin that savePath stored, if any, for a restore that is given up. A copy leaves the pin to its original. */
     public static void abandonPin(Path catalogDataDirectory) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
-        PathFile.readPath(file).ifPresent(pin -> releasePin(file, pin, () -> true));
+        Path pin = PathFile.readPath(file).orElse(null);
+        Path origin = file.resolveSibling(ORIGIN_FILE_NAME);
+        if (pin != null
+                && FileLookups.exists(origin)
+                && Arrays.equals(Files.readAllBytes(origin), readIdentity(file))) {
+            releasePin(file, pin, () -> true);
+        }
     }
 
     private static void releasePin(Path file, Path pin, BooleanSupplier isComplete) {
@@ -73,6 +92,7 @@ public final class RestorePin {
                 Thread.sleep(POLL_INTERVAL);
             }
             Files.deleteIfExists(pin);
+            Files.deleteIfExists(file.resolveSibling(ORIGIN_FILE_NAME));
             Files.delete(file);
         } catch (IOException e) {
             LOG.warn(

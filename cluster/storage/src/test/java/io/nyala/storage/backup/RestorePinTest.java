@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,5 +26,25 @@ class RestorePinTest {
         RestorePin.abandonPin(directory);
 
         assertThat(otherPin).exists();
+    }
+
+    @Test
+    void onlyTheOriginalDirectoryAbandonsItsPin() throws IOException {
+        Path pin = Files.createFile(directory.resolve("pin"));
+        Path original = Files.createDirectory(directory.resolve("original"));
+        RestorePin.savePath(original, pin);
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        try (Stream<Path> files = Files.list(original)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+            }
+        }
+
+        RestorePin.abandonPin(copy);
+        assertThat(pin).exists();
+
+        RestorePin.abandonPin(original);
+        assertThat(pin).doesNotExist();
+        assertThat(original).isEmptyDirectory();
     }
 }
