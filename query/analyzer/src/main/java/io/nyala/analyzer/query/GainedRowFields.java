@@ -60,10 +60,9 @@ public final class GainedRowFields {
         return new ViewExpansion(view, context, counter, countersByViewId);
     }
 
-    /** Whether view has an asterisk, reads a view that returns rows, and has no record of their fields from its definition. */
+    /** Whether view reads a view that returns rows, and has no record of their fields from its definition. */
     public static boolean mayExpandRows(ViewMetadata view, MetadataSnapshot snapshot) {
-        return view.getDefinition().sqlText().contains("*")
-                && view.getDefinition().dependencies().stream()
+        return view.getDefinition().dependencies().stream()
                         .flatMap(dependency -> snapshot.findRelation(dependency.relationId()).stream())
                         .filter(ViewMetadata.class::isInstance)
                         .flatMap(relation -> relation.getColumns().stream())

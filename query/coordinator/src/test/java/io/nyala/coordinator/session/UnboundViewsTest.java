@@ -13,7 +13,8 @@ import io.nyala.metadata.state.Snapshots;
 import io.nyala.vector.type.DataType;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnboundViewsTest {
     private static final int OWNER_ID = 20_000;
@@ -24,8 +25,9 @@ class UnboundViewsTest {
     private static final int PLAIN_VIEW_ID = 20_005;
     private static final List<Column> COLUMNS = List.of(new Column(1, "kg", DataType.INTEGER, false));
 
-    @Test
-    void firstAddedColumnRecordsTheFormerFieldsOnlyInAViewThatMayExpandThem() {
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT (parcels).* FROM view_%d", "SELECT kg FROM view_%d, unnest(ARRAY[parcels]) u"})
+    void firstAddedColumnRecordsTheFormerFieldsOnlyInAViewThatMayExpandThem(String sqlFormat) {
         List<Column> rowColumns =
                 List.of(new Column(1, "parcels", DataType.ofRecord(List.of(DataType.INTEGER)), false));
         MetadataSnapshot snapshot = Snapshots.createEmpty()
@@ -34,8 +36,7 @@ class UnboundViewsTest {
                         new Change.CreateSchema(SCHEMA_ID, "freight", OWNER_ID),
                         new Change.CreateTable(TABLE_ID, SCHEMA_ID, "parcels", OWNER_ID, COLUMNS, List.of()),
                         createView(ROW_VIEW_ID, "SELECT parcels FROM parcels", rowColumns, TABLE_ID),
-                        createView(
-                                EXPANDING_VIEW_ID, "SELECT (parcels).* FROM view_" + ROW_VIEW_ID, COLUMNS, ROW_VIEW_ID),
+                        createView(EXPANDING_VIEW_ID, sqlFormat.formatted(ROW_VIEW_ID), COLUMNS, ROW_VIEW_ID),
                         createView(
                                 PLAIN_VIEW_ID, "SELECT * FROM view_" + EXPANDING_VIEW_ID, COLUMNS, EXPANDING_VIEW_ID)));
 
