@@ -13,7 +13,8 @@
 
 **Cost.** `ADD COLUMN` lists the views, as a rename does. Such a view is analyzed at least twice. One that expands the rows of several tables under aliases is refused also if only the last has gained a column, where 0.5 was right. Nothing was timed.
 
-**Limit.** A field that an earlier release added is not detected if the view's column count stays the same, as under `SELECT c FROM (SELECT (r).*, fee ...) s (a, b, c)`, or after a drop of another column. The changelog says to check those views.
+**Limit.** A field that an earlier release added is not detected if the view's column count stays the same, as under `SELECT c FROM (SELECT (r).*, fee ...) s (a, b, c)`, or after a drop of another column. The changelog says to check those views, and `EarlierViewTest` shows it as a known bug.
+Nothing stored tells whether a column is older than the view, so the only further step would be to refuse every such view, the right ones included.
 
 **Test.** `AnalyzerTest.aViewOfAnEarlierReleaseOmitsTheFieldsThatARowHasGained`, `aViewOfAnEarlierReleaseFailsIfItsGainedFieldsAreAmbiguous` and `UnboundViewsTest`, which all failed before.
 The finder's script passes on a directory of 0.3, and so does a variant in which 0.5 adds the column, followed by a dump and restore.

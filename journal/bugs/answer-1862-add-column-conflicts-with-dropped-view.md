@@ -6,7 +6,7 @@
 
 **Cause.** The statement recorded the table's former fields in every such view.
 
-**Fix.** It changes only a view that has an asterisk and reads a view that returns rows.
+**Fix.** It changes only a view that reads a view that returns rows.
 
 **Cost.** A concurrent drop of such a view still fails the table's first `ADD COLUMN`, as it does a rename of a column, because both change that view. The repetition succeeds.
 
