@@ -43,7 +43,7 @@ public final class BatchFileWriter implements Closeable {
     public static final int ROW_GROUP_ROW_COUNT = 32 * Batch.TARGET_ROW_COUNT;
 
     /** A multiple of the batch size, so that a scan's batches do not span pages. */
-    public static final int PAGE_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
+    private static final int PAGE_ROW_COUNT = 4 * Batch.TARGET_ROW_COUNT;
 
     private static final int MAX_PREALLOCATED_COLUMN_COUNT = 64;
     private static final int METADATA_BYTES_PER_CHUNK = 768;

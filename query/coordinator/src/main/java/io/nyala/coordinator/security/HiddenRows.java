@@ -10,8 +10,6 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.relation.ViewMetadata;
-import io.nyala.plan.PlanNode;
-import io.nyala.plan.PlanTraversal;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -66,21 +64,6 @@ public final class HiddenRows {
                         .map(Column::id)
                         .filter(id -> !ColumnGrant.canReadAllValues(snapshot, roleId, table, List.of(id))))
                 .collect(Collectors.toSet());
-    }
-
-    /**
-     * Whether roleId may read every column of table, and only the table's own policies hide rows of it in the analyzed plan root.
-     * A view's barrier has another name, or omits a column.
-     */
-    public static boolean isHiddenOnlyByPolicies(
-            MetadataSnapshot snapshot, int roleId, TableMetadata table, PlanNode root) {
-        return snapshot.hasPrivilege(roleId, table.getId(), Privilege.SELECT)
-                && snapshot.hasPrivilege(roleId, table.getSchemaId(), Privilege.USAGE)
-                && PlanTraversal.findNodes(root, PlanNode.SecurityBarrier.class).stream()
-                        .allMatch(barrier -> PlanTraversal.findNodes(barrier, PlanNode.TableScan.class).stream()
-                                .filter(scan -> (int) scan.tableId() == table.getId())
-                                .allMatch(scan -> barrier.viewName().equals(table.getName())
-                                        && barrier.getOutputColumns().containsAll(scan.outputs())));
     }
 
     private static Stream<Grant> streamGrants(MetadataSnapshot snapshot, Relation relation) {

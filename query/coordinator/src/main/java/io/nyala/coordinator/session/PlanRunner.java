@@ -35,7 +35,6 @@ import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.planner.SecurityBarriers;
 import io.nyala.optimizer.tree.PlanProperties;
-import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -345,10 +344,7 @@ public final class PlanRunner implements SourceQuery.Runner {
             VisibleStatistics statistics =
                     new VisibleStatistics(createPlanningContext(plan.scope()), plan.analyzedRoot());
             limit.checkBarrierEstimate(
-                    fragments,
-                    query::getInfo,
-                    statistics,
-                    files -> estimateFileBytes(fragments, files, statistics, plan));
+                    fragments, query::getInfo, statistics, files -> estimateFileBytes(files, statistics, plan));
         }
         session.getFence().discardPoll();
         session.getThrottle().releaseSlot();
@@ -396,35 +392,13 @@ public final class PlanRunner implements SourceQuery.Runner {
     }
 
     /** A compressed size would show whether a restricted writer's value repeats a hidden one. */
-    private double estimateFileBytes(PlannedQuery query, ScanFiles files, VisibleStatistics statistics, Plan plan) {
+    private double estimateFileBytes(ScanFiles files, VisibleStatistics statistics, Plan plan) {
         TableMetadata table = files.table();
         double rowBytes = HiddenRows.hasRestrictedWriter(plan.scope().getSnapshot(), table)
                 ? ScanLimit.estimateRowBits(table, statistics.getStatistics(table), _ -> true) / Byte.SIZE
                 : (double) table.getStatistics().sizeBytes()
                         / (double) Math.max(1, table.getStatistics().rowCount());
-        PartitionPruner pruner = createPruner(plan);
-        double pageRowCount = countsPages(query, table, plan)
-                ? NarrowedRows.estimatePageRowCount(files, pruner, BatchFileWriter.PAGE_ROW_COUNT)
-                : 0;
-        return rowBytes * Math.max(pageRowCount, NarrowedRows.estimateRowCount(files, pruner));
-    }
-
-    /**
-     * Whether query reads a page of each file of table with a match, and its role can read all values in those files. A join or a
-     * limit may skip such a file. A barrier whose scans read hidden rows is a Limit too.
-     */
-    private static boolean countsPages(PlannedQuery query, TableMetadata table, Plan plan) {
-        return query.plan().fragments().stream()
-                        .noneMatch(fragment -> PlanTraversal.containsNode(
-                                fragment.root(),
-                                node -> node instanceof PlanNode.Join
-                                        || node instanceof PlanNode.Limit
-                                        || node instanceof PlanNode.TopN))
-                && HiddenRows.isHiddenOnlyByPolicies(
-                        plan.scope().getSnapshot(),
-                        plan.scope().catalog().getRole().id(),
-                        table,
-                        plan.analyzedRoot());
+        return rowBytes * NarrowedRows.estimateRowCount(files, createPruner(plan));
     }
 
     /** A file of an expired version is missing, not damaged. */

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Estimates the rows in the files that a scan below a security barrier reads. estimateRowCount compares no literal of the reader with a
+ * Estimates the rows in the files that a scan below a security barrier reads. It compares no literal of the reader with a
  * bound of a file: it counts the values that a condition admits on a partition key, a sort key or an index. Unlike
  * FilterSelectivity, it assumes that an unknown condition excludes nothing. See journal/bugs/security-472-scan-limit-avoided.md.
  */
@@ -27,11 +27,7 @@ public final class NarrowedRows {
     private final PrunedScan candidates;
     private final boolean areIndexesEnabled;
 
-    /** Whether a condition is assumed to select single rows, instead of whole files. */
-    private final boolean selectsRows;
-
-    private NarrowedRows(PartitionPruner pruner, TableScan scan, boolean areIndexesEnabled, boolean selectsRows) {
-        this.selectsRows = selectsRows;
+    private NarrowedRows(PartitionPruner pruner, TableScan scan, boolean areIndexesEnabled) {
         this.areIndexesEnabled = areIndexesEnabled;
         this.pruner = pruner;
         this.scan = scan;
@@ -43,37 +39,16 @@ public final class NarrowedRows {
         if (narrowing == null) {
             return files.files().stream().mapToDouble(ScanFile::getLiveRowCount).sum();
         }
-        NarrowedRows rows = new NarrowedRows(pruner, narrowing.plannedScan(), files.areIndexesEnabled(), false);
-        double share = rows.estimateDeferredShare();
+        NarrowedRows rows = new NarrowedRows(pruner, narrowing.plannedScan(), files.areIndexesEnabled());
+        double share = rows.estimateShare(Expressions.splitConjuncts(rows.scan.filter()).stream()
+                .filter(DeferredConditions::isDeferred)
+                .map(DeferredConditions::unwrapCondition)
+                .toList());
         // The keys may be hidden values too, so they are not intersected with the reader's range.
         for (Expression condition : narrowing.keyConditions()) {
             share = Math.min(share, rows.estimateShare(Expressions.splitConjuncts(condition)));
         }
         return share * (double) rows.candidates.getRowCount();
-    }
-
-    /**
-     * Estimates the rows in one page of each selected file that has a match. That exceeds estimateRowCount if the ranges of the
-     * sort key overlap. The result depends on the bounds and row counts of the files, so the reader must be allowed to know them.
-     */
-    public static double estimatePageRowCount(ScanFiles files, PartitionPruner pruner, int pageRowCount) {
-        ScanFiles.Narrowing narrowing = files.narrowing();
-        if (narrowing == null) {
-            return 0;
-        }
-        NarrowedRows rows = new NarrowedRows(pruner, narrowing.plannedScan(), files.areIndexesEnabled(), true);
-        double matchCount = rows.estimateDeferredShare() * (double) rows.candidates.getRowCount();
-        return Math.min(1, matchCount / files.files().size())
-                * files.files().stream()
-                        .mapToDouble(file -> (double) Math.min(pageRowCount, file.getLiveRowCount()))
-                        .sum();
-    }
-
-    private double estimateDeferredShare() {
-        return estimateShare(Expressions.splitConjuncts(scan.filter()).stream()
-                .filter(DeferredConditions::isDeferred)
-                .map(DeferredConditions::unwrapCondition)
-                .toList());
     }
 
     /** Only partition keys are assumed to be independent of each other. */
@@ -101,7 +76,7 @@ public final class NarrowedRows {
         private final Expression.Column column;
         private final boolean isClustered;
         private final double rowCount = Math.max(1.0, (double) candidates.getRowCount());
-        private final double fileCount = selectsRows ? rowCount : Math.max(1, candidates.getFileCount());
+        private final double fileCount = Math.max(1, candidates.getFileCount());
         private final double distinctCount;
 
         /** Has a range only if the plan may depend on it. */
