@@ -13,3 +13,6 @@ With fewer than two remaining holders the transaction still fails with 40001.
 **Tests.** `RemovedHolderTest`. Its cases `commitOmitsARemovedHolderIfTwoRemain` and `removedHolderThatStillRunsConfirmsNoFile` failed before the fix.
 
 **Cost.** Such a file has two replicas until repair. Feature level 7 accepts a request that earlier levels refuse.
+
+A model tester paused the catalog so that a removal entered the log between a commit's checks and the commit, while another holder was dead. Ten of 32 files then had one live replica for about 1 s.
+That was reported as commit-1901, and is not counted as a defect: the same two concurrent requests in the other order gave that state before, and a removal promises one intact replica.

@@ -10,6 +10,6 @@ It also trusts inverted bounds, and those of floats, which omit NaN. Both lost d
 **Fix.** `EqualityDeleteIndex` assigns equality deletes by sequence number and partition, and prunes by the bounds that a scan would trust. The planner still assigns position deletes.
 The list of deletes is part of an entry, so the first refresh replaces the affected ones.
 
-**Cost.** Not measured. Delete manifests are read twice, and the planner keeps the metrics of the key columns. A delete on a `uuid` or float key makes the refresh read that key in every older file of its partition, also if the UUIDs ascend.
+**Cost.** Delete manifests are read twice. A delete on a float or random `uuid` key makes the refresh read that key in every older file of its partition, so a stream of such upserts takes quadratic time ([lake-1880](lake-1880-ascending-uuids-refresh-slowly.md)).
 
 **Test.** `IcebergEntriesTest.equalityDeleteAppliesDespiteUnreliableBounds` and `equalityDeleteSkipsOnlyFilesWithValidDisjointBounds`, whose four cases failed before.

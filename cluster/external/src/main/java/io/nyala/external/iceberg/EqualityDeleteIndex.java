@@ -19,6 +19,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PartitionMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * floats, which exclude NaN, and those of UUIDs, which it orders as signed. Confined to one thread.
  */
 final class EqualityDeleteIndex {
-    /** @param boundsByFieldId omits the dropped fields of the key */
+    /** Iceberg's planner keeps the metrics of the compared fields for 30,000 files at once. */
+    private static final int MAX_COMPARED_FIELD_COUNT = 4;
+
+    /** @param boundsByFieldId omits the fields of the key that are dropped or not compared */
     private record Entry(DeleteFile file, Map<Integer, ValueBounds> boundsByFieldId) {}
 
     private final TableMetadata metadata;
@@ -95,7 +99,9 @@ final class EqualityDeleteIndex {
 
     private void addFile(DeleteFile file) {
         for (int fieldId : file.equalityFieldIds()) {
-            keyFieldsById.computeIfAbsent(fieldId, metadata.schema()::findField);
+            if (keyFieldsById.size() < MAX_COMPARED_FIELD_COUNT) {
+                keyFieldsById.computeIfAbsent(fieldId, metadata.schema()::findField);
+            }
         }
         DeleteFile copy = file.copyWithoutStats();
         List<Entry> entries = metadata.spec(file.specId()).isUnpartitioned()
@@ -108,10 +114,14 @@ final class EqualityDeleteIndex {
         return fieldIds.distinct()
                 .map(keyFieldsById::get)
                 .filter(field -> field != null && field.type().isPrimitiveType())
-                .collect(Collectors.toMap(
-                        Types.NestedField::fieldId,
-                        field -> IcebergFiles.summarizeColumn(file, metadata.spec(file.specId()), field, mayBeMigrated)
-                                .bounds()));
+                .collect(Collectors.toMap(Types.NestedField::fieldId, field -> computeBounds(file, field)));
+    }
+
+    private ValueBounds computeBounds(ContentFile<?> file, Types.NestedField field) {
+        return field.type().typeId() == Type.TypeID.UUID && !mayBeMigrated
+                ? IcebergFiles.computeHighBitBounds(file, field)
+                : IcebergFiles.summarizeColumn(file, metadata.spec(file.specId()), field, mayBeMigrated)
+                        .bounds();
     }
 
     /** In an equality delete, NULL equals NULL. */

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.PartitionField;
@@ -80,6 +81,26 @@ final class IcebergFiles {
             }
         }
         return new SourceStatistics.ColumnSummary(bounds, nullCount == null ? 0 : nullCount);
+    }
+
+    /**
+     * Returns bounds of the high 64 bits of a UUID column. They hold in the signed and the unsigned order if both have one
+     * sign. With several row groups they may not, since a writer can merge their unsigned bounds as signed.
+     */
+    static ValueBounds computeHighBitBounds(ContentFile<?> file, Types.NestedField column) {
+        List<Long> rowGroupOffsets = file.splitOffsets();
+        if (rowGroupOffsets != null
+                && rowGroupOffsets.size() == 1
+                && findBound(file.lowerBounds(), column) instanceof UUID lower
+                && findBound(file.upperBounds(), column) instanceof UUID upper) {
+            long minimum = lower.getMostSignificantBits();
+            long maximum = upper.getMostSignificantBits();
+            if ((minimum < 0) == (maximum < 0) && minimum <= maximum) {
+                Long nullCount = findMetric(file.nullValueCounts(), column);
+                return ValueBounds.ofRange(minimum, maximum, nullCount == null || nullCount != 0);
+            }
+        }
+        return ValueBounds.UNKNOWN;
     }
 
     /** Returns the index of the field of spec that is the identity of the field with fieldId, or -1. */

@@ -219,7 +219,11 @@ public final class DeletionVectorCache {
     private byte[] readFile(DeletionVector.VectorFile file, List<String> workerNames) {
         FileIdentity identity = FileIdentity.of(file);
         Set<String> holderNames = listHolders(file, workerNames);
-        if (holderNames.remove(services.getLocalName())) {
+        if (holderNames.contains(RestoredState.BACKUP_MEMBER_NAME)) {
+            throw new NyalaException(
+                    SqlState.CANNOT_CONNECT_NOW,
+                    "the restore has yet to fetch file %016x of deletion vectors".formatted(file.fileId()));
+        } else if (holderNames.remove(services.getLocalName())) {
             try {
                 return readLocalReplica(identity);
             } catch (IOException _) {

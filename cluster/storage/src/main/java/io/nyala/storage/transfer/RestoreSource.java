@@ -151,8 +151,8 @@ public final class RestoreSource {
             try {
                 directory = requestDirectory(REQUEST_TIMEOUT);
             } catch (NyalaException e) {
-                LOG.debug("The backup directory is unknown: {}", e.getMessage());
-                directory = null;
+                // The last answer stays, or each file would seem to be missing from the backup during an outage.
+                LOG.debug("No catalog replica has named the backup directory: {}", e.getMessage());
             }
             expiryNanos = System.nanoTime() + CACHE_DURATION.toNanos();
         }

@@ -163,6 +163,24 @@ class BackupCopierTest {
     }
 
     @Test
+    void restoreSourceOutlastsAnOutageOfTheCatalog(@TempDir Path catalogDirectory) throws Exception {
+        long fileId = workers.addFile("a");
+        List<FileIdentity> files = List.of(getFirstFile());
+        backup.addFile(files.getFirst(), workers.getWorker("a").replicas().getPath(fileId), ReadListener.NONE);
+        startRestore();
+        RestoreSource.saveSource(catalogDirectory, backup);
+        RestoreSource.serveSource(catalogDirectory, workers.getWorker("c").transport());
+        RestoreSource source = workers.getWorker("a").copier().getRestoreSource();
+        assertThat(source.omitDamagedFiles(files)).isEqualTo(files);
+
+        workers.killWorker("c");
+        // The path is requested again after 3 s.
+        Thread.sleep(3100);
+
+        assertThat(source.omitDamagedFiles(files)).isEqualTo(files);
+    }
+
+    @Test
     void omitsALostFileAfterTheRestoreOfABackupWithoutDataFiles(@TempDir Path catalogDirectory) throws IOException {
         workers.corruptFile(workers.addFile("a"), "a");
         startRestore();

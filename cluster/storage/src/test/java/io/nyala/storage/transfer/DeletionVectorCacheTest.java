@@ -117,7 +117,7 @@ class DeletionVectorCacheTest {
                         .readDeletedRows(vector, List.of(RestoredState.BACKUP_MEMBER_NAME))
                         .join())
                 .cause()
-                .hasFieldOrPropertyWithValue("sqlState", SqlState.CONNECTION_FAILURE);
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
     }
 
     private void verifyBitmaps(int bitmapCount) {

@@ -1,0 +1,13 @@
+# operations-1920: a restart of the catalog during a restore made files seem lost
+
+**Found by** a model tester of the fix of operations-1745. Release 0.5 has it.
+
+**Symptom.** The only catalog replica restarted while an intact backup was copied from a slow mount. For about 10 s queries failed with XX001 instead of 57P03. A file of deletion vectors that had not been copied yet gave 08006.
+
+**Cause.** While no replica answered, a worker forgot the backup's path, and took each file to be missing from it. The reader of deletion vectors asked the backup like a worker.
+
+**Fix.** A worker keeps the last path that it was told. That reader fails with 57P03.
+
+**Tests.** `BackupCopierTest.restoreSourceOutlastsAnOutageOfTheCatalog` and one assertion of `DeletionVectorCacheTest` failed before.
+
+**Cost.** None. A worker that has never been told the path is as before; it needs the catalog to learn of the restore at all, and that window was not tried.
