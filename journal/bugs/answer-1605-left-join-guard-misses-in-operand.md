@@ -16,3 +16,5 @@ A model developer found the same failure for an operand that uses only an enclos
 Keeping that filter would need an evaluation that defers the operand's error, or a second read of the guarded rows. Neither was built.
 
 **Test.** The last four cases of `subquery/guards.slt`, which PostgreSQL runs too. Three failed before. They replace `SubqueryGuardTest`, and check the rows as well. Of 1,296 generated queries, 41 no longer fail, and the others have the rows that they had.
+
+Of a model tester's 1,859 random queries, two still fail with 22012 where PostgreSQL answers. So did two of 680 in a repetition. In those the guard admits the row, and PostgreSQL skips the operand only because the subquery is empty.

@@ -13,3 +13,4 @@ When the holder replaces the awaited file itself, all its waiters start again, a
 **Tests.** `ConcurrentModificationTest.aWaiterKeepsItsPositionAfterAnotherOfItsFilesHasChanged` failed before the fix. `aRestartThatNeedsNoLockLeavesTheQueue` covers the withdrawal.
 
 **Cost.** If the holder ends during the new execution, later requests for its files wait until that has found its rows.
+If the catalog is down when such a statement ends without a lock, its request stays until the transaction ends, and delays other writers as a lock of that file would. A model tester showed that, and reported it as commit-1902.

@@ -9,7 +9,8 @@ With the wide table as the probe side, with `generate_series`, with 500 copies o
 
 **Fix.** `BatchSplitter`, which already slices the long values of every operator's output, also slices a batch of over 128 columns that has over twice the rows of a scan's batch of that width.
 
-**Cost.** Such a batch is copied once more, into slices. A model tester measured 200 sums over a join of a million rows to a table of 201 columns: 998 instead of 264 ms of processor time (medians of 10, alternating, at a load average of 110). Batches of up to 128 columns are unchanged.
+**Cost.** Such a batch is copied once more, into slices. A model tester measured 200 sums over a join of a million rows to a table of 201 columns: 998 instead of 264 ms of processor time (medians of 10, alternating, at a load average of 110). Over that join, `ORDER BY ... LIMIT 10` took 176 instead of 39 ms, and a selective filter 154 instead of 21 ms (reported as runtime-1921).
+Slicing only ahead of the operators that copy would avoid that, and was not tried. Batches of up to 128 columns are unchanged.
 
 **Test.** `PipelineCompilerTest.wideOutputOfAJoinIsSliced`, whose three wide cases failed without the fix. `projectionBoundsTheComputedValuesOfABatch` had required one batch for 501 columns. It now requires slices for those, and one batch for 128.
 Both bursts of the developer passed in two of two runs. The tester's script passed four bursts of joins, and one each of aggregates and windows.

@@ -159,6 +159,7 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
                 "SELECT %s IS NULL FROM readings WHERE is_valid AND sensor IN (SELECT 1 - sensor FROM faulty_sensors)"
                         .formatted(String.join(" IS NULL, ", calls));
         waitForCoveredAutomaticRollup(sql + " AND part_number >= 3");
+        assertThat(execute("EXPLAIN " + sql + " AND part_number <= 3")).contains("using rollup automatic_");
         assertThat(checkOutcome(sql + " AND part_number <= 3")).startsWith("[");
         assertThat(checkOutcome(sql.replace("1 - sensor", "sensor") + " AND part_number <= 3"))
                 .isEqualTo("22003");
