@@ -7,7 +7,9 @@
 **Cause.** While no replica answered, a worker forgot the backup's path, and took each file to be missing from it. The reader of deletion vectors asked the backup like a worker.
 
 **Fix.** A worker keeps the last path that it was told. That reader fails with 57P03.
+The finder then showed the same error with a pause of the catalog before a worker had first asked. A copy for a set of the backup now fails while the path is unknown, as it does for a blocked mount, so the set gains no members that lack the file.
 
-**Tests.** `BackupCopierTest.restoreSourceOutlastsAnOutageOfTheCatalog` and one assertion of `DeletionVectorCacheTest` failed before.
+**Tests.** `BackupCopierTest.restoreSourceOutlastsAnOutageOfTheCatalog`, `ReplicaReconcilerTest.aRestoredSetGainsNoMemberWhileTheBackupDirectoryIsUnknown` and one assertion of `DeletionVectorCacheTest` failed before.
+A first version of the second passed without the fix; its set had no worker.
 
-**Cost.** None. A worker that has never been told the path is as before; it needs the catalog to learn of the restore at all, and that window was not tried.
+**Cost.** If no running replica has the path, a set that lacks a file is not repaired until the silent replicas answer.

@@ -60,7 +60,8 @@ public final class RestorePin {
     /** Returns bytes that differ for each copy of file. */
     private static byte[] readIdentity(Path file) throws IOException {
         BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        return (attributes.fileKey() + " " + attributes.creationTime()).getBytes(StandardCharsets.UTF_8);
+        return (attributes.fileKey() + " " + attributes.creationTime() + " " + file.toRealPath())
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     /** Deletes the pin that savePath stored, if any, once isComplete. It uses its own thread, since a mount may block. */

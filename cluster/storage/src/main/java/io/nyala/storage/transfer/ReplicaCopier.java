@@ -8,6 +8,7 @@ import io.nyala.common.ThreadPools;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.ReplicaSet;
+import io.nyala.metadata.state.RestoredState;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.Registration;
 import io.nyala.storage.config.StorageConfig;
@@ -341,7 +342,8 @@ public final class ReplicaCopier {
             try {
                 isNewCopy = copyFile(file, request, repairThrottle);
             } catch (ReplicaFailureException e) {
-                if (!replicas.copyFromOfflineDisk(file) && !restoreSource.copyFile(file, replicas)) {
+                boolean isBackupHolder = request.getSourceNamesList().contains(RestoredState.BACKUP_MEMBER_NAME);
+                if (!replicas.copyFromOfflineDisk(file) && !restoreSource.copyFile(file, replicas, isBackupHolder)) {
                     throw e;
                 }
             }

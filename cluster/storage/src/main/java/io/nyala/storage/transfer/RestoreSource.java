@@ -52,6 +52,9 @@ public final class RestoreSource {
     @GuardedBy("this")
     private @Nullable BackupDirectory directory;
 
+    @GuardedBy("this")
+    private boolean hasLookupFailed;
+
     public RestoreSource(RpcTransport transport, List<NodeAddress> catalogAddresses) {
         this.transport = transport;
         mounts =
@@ -80,7 +83,7 @@ public final class RestoreSource {
     public List<FileIdentity> omitDamagedFiles(List<FileIdentity> files) {
         BackupDirectory backup = findDirectory();
         if (backup == null) {
-            throw new NyalaException(SqlState.CONNECTION_FAILURE, "no catalog replica has named the backup directory");
+            throw createUnknownDirectoryError();
         }
         return Futures.awaitResult(mounts.submitJob(backup, () -> omitDamagedFiles(files, backup)));
     }
@@ -125,9 +128,13 @@ public final class RestoreSource {
         }
     }
 
-    /** Blocks. Returns whether the backup had an intact copy of file, which is then in target. Throws if its mount is blocked. */
-    boolean copyFile(FileIdentity file, LocalReplicas target) {
-        BackupDirectory backup = findDirectory();
+    /**
+     * Blocks. Returns whether the backup had an intact copy of file, which is then in target. Throws if its mount is blocked.
+     *
+     * @param isBackupHolder whether the backup should have file. This then also throws if only a silent replica may know its path
+     */
+    boolean copyFile(FileIdentity file, LocalReplicas target, boolean isBackupHolder) {
+        BackupDirectory backup = isBackupHolder ? findDirectoryOrFail() : findDirectory();
         return backup != null && Futures.awaitResult(mounts.submitJob(backup, () -> copyFile(file, backup, target)));
     }
 
@@ -146,11 +153,25 @@ public final class RestoreSource {
         }
     }
 
+    private synchronized @Nullable BackupDirectory findDirectoryOrFail() {
+        BackupDirectory backup = findDirectory();
+        if (backup == null && hasLookupFailed) {
+            throw createUnknownDirectoryError();
+        }
+        return backup;
+    }
+
+    private static NyalaException createUnknownDirectoryError() {
+        return new NyalaException(SqlState.CONNECTION_FAILURE, "no catalog replica has named the backup directory");
+    }
+
     private synchronized @Nullable BackupDirectory findDirectory() {
         if (System.nanoTime() - expiryNanos >= 0) {
             try {
                 directory = requestDirectory(REQUEST_TIMEOUT);
+                hasLookupFailed = false;
             } catch (NyalaException e) {
+                hasLookupFailed = true;
                 // The last answer stays, or each file would seem to be missing from the backup during an outage.
                 LOG.debug("No catalog replica has named the backup directory: {}", e.getMessage());
             }

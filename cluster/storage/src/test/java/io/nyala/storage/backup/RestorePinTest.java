@@ -34,13 +34,16 @@ class RestorePinTest {
         Path original = Files.createDirectory(directory.resolve("original"));
         RestorePin.savePath(original, pin);
         Path copy = Files.createDirectory(directory.resolve("copy"));
+        Path linkedCopy = Files.createDirectory(directory.resolve("linked"));
         try (Stream<Path> files = Files.list(original)) {
             for (Path file : files.toList()) {
                 Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+                Files.createLink(linkedCopy.resolve(file.getFileName()), file);
             }
         }
 
         RestorePin.abandonPin(copy);
+        RestorePin.abandonPin(linkedCopy);
         assertThat(pin).exists();
 
         RestorePin.abandonPin(original);

@@ -402,6 +402,19 @@ class ReplicaReconcilerTest {
     }
 
     @Test
+    void aRestoredSetGainsNoMemberWhileTheBackupDirectoryIsUnknown() {
+        workers.corruptFile(workers.addFile("a"), "a");
+        workers.commit(new Change.SetWorkerLifecycle(RestoredState.BACKUP_MEMBER_NAME, WorkerLifecycle.REMOVED));
+        workers.moveSet(0, RestoredState.BACKUP_MEMBER_NAME, "a");
+        // A worker does not answer the request for that directory.
+        workers.addCatalogAddress(workers.getInfo("d").address());
+
+        createMover(Duration.ZERO).moveReplicaSets();
+
+        assertThat(getMembers()).containsExactly(RestoredState.BACKUP_MEMBER_NAME, "a");
+    }
+
+    @Test
     void aLargeSetIsRepairedInUnitsByDifferentWorkers() {
         List.of("e", "f", "g").forEach(workers::startWorker);
         // Each unit takes ten minutes at 50 MiB/s.
