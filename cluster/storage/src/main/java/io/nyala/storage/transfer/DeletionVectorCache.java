@@ -204,7 +204,8 @@ public final class DeletionVectorCache {
         Set<String> holderNames = new LinkedHashSet<>(workerNames);
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         // A repair may have moved the file since the snapshot of workerNames.
-        if (snapshot.isWriteClosed(FileIds.getWriteId(file.fileId()))
+        // After a forced recovery, a committed write may be neither open nor closed.
+        if (!snapshot.getOpenWriteIds().contains(FileIds.getWriteId(file.fileId()))
                 && file.replicaSetId() < snapshot.getReplicaSets().size()) {
             holderNames.addAll(snapshot.getReplicaSet(file.replicaSetId()).workerNames());
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.SqlState;
+import io.nyala.metadata.Operation;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.state.RestoredState;
@@ -100,6 +101,17 @@ class DeletionVectorCacheTest {
     @Test
     void readsBitmapsFromHoldersThatServeOnlyWholeFiles() {
         verifyBitmaps(1);
+    }
+
+    /** Such a recovery leaves the outcome of every write since the oldest open one unknown. Compaction passes no holders. */
+    @Test
+    void findsTheHoldersInTheReplicaSetAfterAForcedRecovery() {
+        workers.addFile("a", "b");
+        workers.commit(new Operation.StartEpoch(2, true));
+        DeletionVector vector =
+                new DeletionVector(0, bitmaps.getFirst().getLongCardinality(), file, offsets.getFirst());
+
+        assertThat(reader.readDeletedRows(vector, List.of()).join()).isEqualTo(bitmaps.getFirst());
     }
 
     /** A restored set keeps the backup as a member while one of its files is missing, and has no other before its first copy. */
