@@ -73,3 +73,40 @@ The eight further reports in the earlier records are `P4.duration` too, and were
 
 The checker detected 80 of 80 planted violations (40 plants, twice) in the new record. They include four statements of 15.5 s, and four errors 40P01 without a cycle.
 `O23.restore` fired in a run of `damaged_backup`, for a truncated metadata file. That run also showed an exception of the checker after a failed restore, which is fixed.
+
+## Two workers, large row changes and long transactions
+
+A model tester added the workloads `large`, `expiry` and `long`, and ran 19 times on 09e00c83 with 2 to 5 workers: 252 faults, over 43,000 reads and 47,000 acknowledged writes, at load averages of 35 to 165. No answer was wrong. Eight runs had reports:
+
+| Report | Result |
+|---|---|
+| Rows were lost once. One of two workers was being removed, and the other lost its disk | The cluster then counts as one worker, with one copy. `storage.md` now says to add the replacement first |
+| A version expired early | [commit-1702](bugs/commit-1702-outage-uses-up-grace-period.md), fixed |
+| `AS OF` a version that the catalog's side of a partition had shown failed with 22023 on the other side | Seen once. In 12 further cuts that side showed no unconfirmed row; by the code, its later versions hold only bookkeeping |
+| XX001 while all disks returned errors; two replicas just after a long transaction; two emptied workers that did not find each other without the health service | Not counted as bugs |
+
+## The final check
+
+Another model tester ran the checker on 003d6599. Later commits changed only the pins and sources of restores, and fixed the one bug that this check found in a log, [operations-1960](bugs/operations-1960-compaction-after-forced-recovery.md).
+**No run had a violation.** All 75 default kinds of fault ran on six workers. `bank` is that tester's own workload of transfers, with 7,199 audits; it is not committed.
+
+| Seed | Workloads and settings | Faults | Reads | Acknowledged writes | Median load average |
+|---|---|--:|--:|--:|--:|
+| 19601 | `main`, `ordering`, `locking` | 14 | 4,456 | 5,907 | 137 |
+| 19602 | An upgrade from 0.5 | 18 | 5,169 | 5,575 | 139 |
+| 19603 | `bank`, `long`, `expiry`, removals | 22 | 940 | 99 | 139 |
+| 19604 | `main`, `backup`, `export`, `bank`, TLS, long requests, cut clients | 17 | 5,757 | 5,497 | 94 |
+| 19605 | `main`, `bank`, `ordering` | 20 | 7,951 | 8,441 | 91 |
+| 19606 | `main`, `bank`, `long`, an upgrade from 0.5 | 23 | 9,862 | 11,047 | 91 |
+| 19607 | `main`, `bank`, loop disks | 5 | 1,938 | 2,159 | 43 |
+| 19608 | `main`, `bank`, `locking` | 11 | 3,299 | 3,265 | 43 |
+| 19609 | `main`, `bank`, loop disks | 22 | 4,863 | 5,592 | 35 |
+| 19610 | `main`, `bank`, `locking` | 38 | 5,899 | 9,574 | 34 |
+| 19611 | `large`, `long`, `expiry`, `bank`, TLS | 22 | 748 | 234 | 18 |
+| 19612 | `main`, `backup`, `export`, `ordering` | 21 | 3,411 | 7,367 | 18 |
+| Total | | 233 | 54,293 | 64,757 | |
+
+- The faults include the checker's pauses to copy disks. Two runs were ended after about 100 s to lower the load. Ten used only the C1 compiler, and `bulk` did not run.
+- 20 restored backups and 88 Iceberg snapshots were right. Another 15 backups and 32 exports failed, all during faults. The rules detected 84 of 84 planted violations.
+- **Six upserts took 15.3 to 20.6 s** during outages of the catalog. The rule allows 30 s beside a concurrent writer. That fits a lock wait, as in runtime-702, but the record shows no locks.
+- A failed read is accepted whenever a fault names two or more workers, and no rule checks the progress of compaction.

@@ -116,3 +116,21 @@ It ran one test, the case of `OverloadTest`, against broken code. The other verd
 | `UnknownOutcomeTest`, `ReplicaLifecycleTest`, `FirstStartTest`, `MetadataDiskTest`, `BackupDirectoryTest`, `IcebergEntriesTest`, `LabelEffectTest` | The earlier assertions remain, with further steps or inputs |
 
 The other changes add cases, follow new signatures, or change the order of closing after the last assertion.
+
+## Later changes
+
+Two further model reviewers, who wrote none of these, read them.
+
+| Test | Verdict |
+|---|---|
+| `SessionVisibilityTest`, `ViewBindingTest`, `SubqueryGuardTest` and `ViewRowFieldTest` at e84d6e60 | Stricter |
+| `BackupDirectoryTest`, `UnvalidatedValuesTest` | Only the set-up changed |
+| `PipelineCompilerTest` | As strict. It caught three mutants |
+| `RollupEquivalenceTest` | Broader, but it had lost one assertion on `EXPLAIN`, which is restored |
+| `PowerLossTest` | See below. The former test contradicted the checker's documented rule for P6 |
+
+`PowerLossTest` failed once in a full run. A worker had lost a disk, and all nodes then lost power before it had fetched those files again. Just after the restart no replica was confirmed, so a read with `max_query_attempts = 1` chose that worker, and failed with XX001.
+The image of the lost disk had that file, and the worker restored it 0.4 s later. The test had excused such reads only until the disk was replaced. It now also does until the restart has ended, for that worker and the files of that disk alone.
+Waiting for the first confirmations would avoid the error. That was not built: a query with the default attempts reads another replica, and new waits caused most regressions of this release.
+
+Nobody has reviewed two changes: `FunctionDefinitionTest` requires the quoted dump of load-1742 to fail, and `DeletionVectorCacheTest` requires 57P03 for operations-1920.

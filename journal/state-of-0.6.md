@@ -6,10 +6,11 @@ Each bug has its file in [bugs/](bugs), and each that a test still shows is in t
 |---|--:|--:|--:|
 | Known at 41c27de6 | 139 | 123 | 16 |
 | Limits that were then thought to have no fix, ids 1481 to 1488 | 8 | 2 | 6 |
-| Found since | 160 | 155 | 5 |
+| Found since | 196 | 191 | 5 |
 
-About a fifth of the new ones were caused by these fixes, and were never released. Nearly all came from a new refusal or a new wait that also met valid input, and were found within half an hour by a tester who read the change.
-So each further fix needs such a tester. Old bugs still turn up too, by reading the code and by bursts of unusual shapes. No recorded history has shown a wrong or lost result.
+Of the last 36 new bugs, eleven were caused by these fixes, and were never released. Nearly all such bugs came from a new refusal, wait or cost that also met valid input, and were found within half an hour by a tester who read the change.
+So each further fix needs such a tester. **Every group of testers so far has found old bugs too**, the last one a wrong result in plain use ([lake-1720](bugs/lake-1720-uuid-equality-deletes.md)), so more are likely.
+Two of the fixed ones, lake-1721 and lake-1723, were gaps in the manual, and changed no code. answer-1860 and answer-1862 are fixed only as far as their files say.
 
 ## Open
 
@@ -17,75 +18,87 @@ So each further fix needs such a tester. Old bugs still turn up too, by reading 
 |---|---|
 | catalog-37, catalog-33, catalog-39, operations-710 | Narrowed. Their files say what was tried, and why the rest looks like a valid start |
 | catalog-32, commit-52, commit-716, load-49; catalog-1481 and 1482, lake-1483 and 1484, security-1485 | A recorded reason why no fix exists |
+| answer-1761 | Narrowed. For the rest, releases 0.2 and 0.3 stored too little |
 | catalog-20 | Two fixes gave stale reads in the simulation |
-| runtime-702, operations-709, load-43, security-1622, security-1641 | Partly fixed. What is left: silent replicas and waits before a query; writes that are not buffered; rare kinds of view; `GRANT`; the sort key |
-| answer-1605, commit-1624, runtime-717, security-1486 | No fix built. That of security-1486 would contradict the docs of 0.5 |
+| security-1641 | A fix refused valid lookups, and was reverted |
+| runtime-702, operations-709, load-43 | Partly fixed. What is left: silent replicas and waits before a query; writes that are not buffered; rare kinds of view |
+| runtime-1841, lake-1724, runtime-717, security-1486 | **No fix was attempted.** That of security-1486, and a part of that of lake-1724, would contradict the docs of 0.5 |
 | runtime-18 | Never reproduced |
-| operations-708, runtime-718, commit-1660 | No defect has been shown, so they have no test and no entry in the known issues. commit-1660 needs a run of the checker on an idle disk |
+| operations-708, runtime-718, commit-1660 | No defect has been shown, so they have no test and no entry in the known issues |
 
 ## Decisions to review
 
-- **security-712 is expensive.** Under a policy on a column that is no partition key, a reader's conditions skip nothing. [No such pruning is safe](barrier-pruning.md), unless the reader is granted a view of the keys, which now restores it.
+- **security-712 is expensive.** Under a policy on a column that is no partition key, a reader's conditions skip nothing. [No such pruning is safe](barrier-pruning.md), unless the reader is granted a view of the keys, which restores it.
+- **runtime-1762 makes joins of over 128 columns take 4 to 7 times the processor time.** Slicing only ahead of the operators that copy may avoid that.
+- **answer-1605 makes one shape quadratic:** under `CASE`, `> ALL` with an operand from an outer query that can fail. It took over 6 s instead of 0.17 s.
+- **lake-1720** makes the refresh of an upsert stream with random UUIDs quadratic. It was fast and wrong.
+- commit-1700 and commit-1624 each widen a rare window, which their files describe.
 - security-1440 plans the statements of a restricted writer without column statistics. That was not timed.
 - answer-702 gives a function of 0.5 the literal values of its callers at the upgrade, which can change a view's rows.
 - A role with only `INSERT` can confirm another role's labelled load. That is documented as following from the rule of repetitions.
 - A script that empties the data directories and reuses its password file no longer gets a new cluster (catalog-37).
 
-## Fixes that no tester has tried
+## Fixes that testers have not fully reached
 
-- Not at all: commit-1426 (a buffered `INSERT` in an open transaction now waits during an outage), runtime-1643, lake-1604, catalog-1621, lake-1466 and runtime-1444.
-- Only by their finder's script: lake-1600, lake-1601, load-1602, runtime-1540, and runtime-1542 to 1545.
-- Only read, or not known to have been reached: commit-1425, commit-1421, commit-936, commit-1027 and operations-1024; runtime-702 with cut links; lake-1460 with a real change of zone rules; catalog-37 under systemd.
-- runtime-1545 has no test. Many tests never ran without their fix; the bugs' files say which.
+- Only by their finder's script, which passes: operations-1960 and operations-1970.
+- Not reached: commit-1027; runtime-702 with cut links; lake-1460 with a real change of zone rules; catalog-37 under systemd.
+- Partly reached: commit-1425 and operations-1024.
+- Many tests never ran without their fix; the bugs' files say which.
 
 ## Tests
 
-[Most weak tests are restored](restored-tests.md). A [reviewer](review-of-changed-tests-0.6.md) read the changes up to 97b39722, and left these:
+[Most weak tests are restored](restored-tests.md), and [reviewers](review-of-changed-tests-0.6.md) have read the changes. These are left:
 
-- `OverloadTest` gives real workers 60 s for runtime-703; only the simulation has the 10 s. The wait of a stopping worker (runtime-560) has no test.
+- `OverloadTest` gives real workers 60 s for runtime-703; only the simulation has the 10 s.
 - The checker waits up to 90 s for repair before it counts replicas (commit-710), and its `worker_file_damage` requires no repair.
 - `SocketDiagnosticsTest` and `InteroperabilityTest` can still be skipped in CI.
+- Automatic rollups of external tables are enumerated only for aggregates of `double precision`, and for no time field.
 
-Nobody has reviewed the later changes: `SessionVisibilityTest.insertOfValuesRenewsAnExpiredBarrier`, which had required commit-1426, and `ViewBindingTest`, where a view that had no text must now restore.
-Automatic rollups are enumerated only for aggregates of `double precision`, and for no time field. Defaults and partition values of foreign files have single cases. A refresh of 400 columns and 1,280 large footers was never measured beside other sessions.
+The [final promise check](promise-check-0.6.md#the-final-check) had no violation in 233 faults.
 
-The [independent checker](promise-check-0.6.md) ran with TLS, long requests, backups, Iceberg, removals and an upgrade. **With its stricter limit of 15 s it reports 18 slow statements**, all on an overloaded machine; nine are commit-1660, and the others are not traced. It must run again on the final code, on an idle machine.
-
-One full test run beside other clusters had five failures:
-
-| Test | Cause |
+| Intermittent failure | Cause |
 |---|---|
-| `BackupDirectoryTest`, one new case | It depended on the order of the cases. Fixed |
-| `PowerLossTest` | The kernel kept its file system mounted until the moment when a checker's mount namespace ended. The checker now creates one only for `--loop-disks` |
-| `KnownOperatorBugsTest`, two cases, and `RollingRestartTest` | Timeouts while a plain `fsync` on the machine took 1 to 3 s. That cause is inferred; they passed in the next run |
+| `QueryCacheTest.largeFilesAreCachedWhole` | A defect, [answer-1990](bugs/answer-1990-sampling-changes-cache-key.md). Fixed |
+| `PowerLossTest`, with XX001 | The test [excused a lost disk too briefly](review-of-changed-tests-0.6.md#later-changes). Corrected |
+| `PowerLossTest`, in its unmount | A checker's mount namespace held the file system. The checker now creates one only for `--loop-disks` |
+| `KnownOperatorBugsTest`, two cases, and `RollingRestartTest`, once | Timeouts while a plain `fsync` on the machine took 1 to 3 s. That cause is inferred |
 
 ## Leads
 
-The pages on [access](leads-of-access-0.6.md), [answers and files](leads-of-answers-and-files-0.6.md) and [operations](leads-of-operations-0.6.md) record the settled ones, and those that were not examined.
+The pages on [access](leads-of-access-0.6.md), [answers and files](leads-of-answers-and-files-0.6.md), [commits](leads-of-commits-0.6.md) and [operations](leads-of-operations-0.6.md) record the settled ones.
 
 | Area | Leads |
 |---|---|
-| Commits | Writes failed with 08006 while four of six workers ran and the health service was down: `FileReplicator.isPartitioned` gives up after two silent targets. A client that half-closes after its pipeline gets 08006 for its first write |
-| Memory | Wide batches from joins or chains of projections. Readers in compaction, imports and `COPY` are not charged. `pg_attribute` on 12,000 tables. Cache hits on a blocked spool disk |
+| Recovery | The other callers of `isWriteClosed`, such as `FileDeleter` and `ReplicaAuditor`, after a forced recovery. Two emptied workers do not find each other without the health service. An outdated worker raises no alert |
+| Commits | `IMPORT FILES ... MOVE` across a removal. A removal during a rolling upgrade. A slow `fsync` during restarts. After an outage, a version from before a delayed commit can give 72000 |
+| Memory | Cache hits on a blocked spool disk. Spilling of sliced batches |
 | Access | Removing a worker loses its last audit records unless it and a peer run 0.6. Two cooperating logins can confirm occasional guesses through plans |
-| Answers | `SELECT (VALUES (sum(f(b)))) FROM t` fails with 42803 if `f` ignores its argument. `(unnest(ARRAY[row])).*` cannot be dumped after a change of its table, and is not in the documented list |
-| Files | `set_config` of an external value can still store a zero byte. `COPY` narrows types that imports refuse. Indexes on unsigned integers that 0.5 imported. A padded directory key whose files have Parquet's null type is refused |
-| Operations | A catalog replica with a blocked disk, and a removed worker that was cut off or blocked, had not exited after 45 s. Balancing and automatic rollups may choose a cut-off owner. A restore into a copy of a seeded directory may delete the original's pin. An expired certificate of the catalog's leader raises no alert |
-| Not tried | Iceberg's delete files under rollups; row changes of over 250,000 rows under faults; values of 128 MiB, results of 16 GiB and commits of 30 MB; containers; dbt; Iceberg REST catalogs |
+| Files | 10,000 Iceberg files with 10,000 delete files took 95 instead of 43 s, at different loads. Scheduled refreshes may starve `REFRESH SCHEMA` |
+| Clients | `GRANTED BY current_user` fails with 42601. `describeTable` of Sequelize fails |
+| Not tried | Values of over 64 MiB, results of 16 GiB and commits of 30 MB; systemd; containers; dbt itself; Spark or Flink as writers; a backup directory on NFS; the changelog's corrections for ORC, CSV and LDAP |
 
 ## Formats
 
-Release 0.6 adds feature level 7 (8d10315f), version 2 of SQL functions (22c6983a) and version 1 of the record of a first start (3e8c847d). Level 7 later gained the marks of temporary writes (6d95ef33), stable positions in the lock queue (d35601d8) and the verification of a role's relations (0292ea5f).
-[formats.md](../docs/formats.md) has the additions that earlier releases ignore, such as that to a view's bindings (d8763368).
+| Format | Commit |
+|---|---|
+| Feature level 7 | 8d10315f |
+| Its additions: temporary writes, stable positions in the lock queue, the verification of a role's relations, counts of transfers, omitted removed holders | 6d95ef33, d35601d8, 0292ea5f, 4223e02f, a97ff0e2 |
+| SQL functions, version 2 | 22c6983a |
+| The record of a first start, version 1 | 3e8c847d |
+| Additions that earlier releases ignore: a view's row fields, `restore-pin-origin` | d8763368, 2f4ba4ca |
+
+[formats.md](../docs/formats.md) has them all. Level 7 changed between these commits, so data of an earlier development build may replay differently.
 
 ## Earlier reproductions
 
-Each script ran once, in its default variant, at 03e53691 or, where marked *, at c3eb5886.
+Each script ran once, in its default variant. The two further variants of the scripts on disks and backups pass at 95c9ce42.
 
-| Scripts | Pass | The others |
-|---|---|---|
-| The bugs of 0.5 | 108 of 111, two of them * | commit-716, commit-52 and catalog-20, which are open |
-| The bugs of 0.3, and the recovery cases | 129 of 132, two of them * | Two stop at intended refusals, and `backup_outlived_by_compaction` in its set-up, [as on 0.5](compatibility-check.md) |
-| The findings on 0.4 about adoption, files, stress and design * | 25 of 28 | `filtered_view_loses_pruning` requires the pruning that security-712 forbids: 635 against 43 ms. Two need the jars of a release archive, and did not compile against a checkout |
+| Scripts | Commit | Pass | The others |
+|---|---|---|---|
+| The bugs of 0.5 | 003d6599 | 108 of 111 | commit-716, commit-52 and catalog-20, which are open |
+| The bugs of 0.3, and the recovery cases | 03e53691, two at c3eb5886 | 129 of 132 | Two stop at intended refusals, and `backup_outlived_by_compaction` in its set-up, [as on 0.5](compatibility-check.md) |
+| The findings on 0.4 about adoption, files, stress and design | c3eb5886, two at 09e00c83 | 27 of 28 | `filtered_view_loses_pruning` requires the pruning that security-712 forbids: 635 against 43 ms |
+| The cases of values, formats and logins | 09e00c83 | 29 of 29 | |
+| Eight cases of memory, which print outcomes | 09e00c83 | No error, and no worker restarted | |
 
-Not run: the findings on disks and speed, and the cases of values, logins and memory.
+Not run: the findings on disks and speed, and three cases of memory (`gc_pause`, `medium_file_reads`, `table_growth`), all of which measure speed.

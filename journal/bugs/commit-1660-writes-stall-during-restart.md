@@ -16,5 +16,5 @@ A second restart of two workers in that run, with a catalog replica, had no such
 
 The catalog made both workers witnesses during their warm-up, the first 9 s after the stall had begun. The three running workers were a majority of every set, so by `SyncTracker` no commit waited for the two.
 
-**Not done.** A repetition with only such restarts did not finish its set-up on the stalled disk, and was terminated. There is no fix and no test, since no defect has been shown.
-To settle it, run the checker with `--workers 5 --faults worker_kill` on an idle disk.
+**Repetition.** A model tester ran `--workers 5 --faults worker_kill` twice for 240 s on 09e00c83, and the stall did not recur. In the second run, with 8 kills of which 4 hit two workers, no gap between acknowledged writes exceeded 0.9 s, and `fsync` took at most 28 ms.
+No run had a slow disk, so the cause stays unproven. There is no fix and no test, since no defect has been shown.

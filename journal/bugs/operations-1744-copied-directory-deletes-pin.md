@@ -6,7 +6,7 @@
 
 **Cause.** The command took the copied `restore-pin` for that of its own interrupted run. A path in a file is no proof of ownership.
 
-**Fix.** `restore-pin-origin` has the file key, the creation time and the path of `restore-pin`. The path was added after a model tester had shown the loss with `cp -al`. A pin is abandoned only if they match. A replica whose restore is complete deletes its pin as before.
+**Fix.** `restore-pin-origin` has the file key, the creation time and the directory of `restore-pin`. That was added after model testers had shown the loss with `cp -al`, and with [symbolic links](operations-1970-symlink-copy-deletes-pin.md). A pin is abandoned only if they match. A replica whose restore is complete deletes its pin as before.
 `DirectoryOrigin` was not used: it misses a copy within 2 s, and its mark also decides whether a catalog starts.
 
 **Test.** `RestorePinTest.onlyTheOriginalDirectoryAbandonsItsPin` failed before.

@@ -13,3 +13,4 @@ The finder then showed the same error with a pause of the catalog before a worke
 A first version of the second passed without the fix; its set had no worker.
 
 **Cost.** If no running replica has the path, a set that lacks a file is not repaired until the silent replicas answer.
+The failed copy marks its worker as a failed target for 30 s. A model tester's restores with an early outage of the catalog took 27 to 31 s instead of at most 14.

@@ -57,10 +57,11 @@ public final class RestorePin {
         DurableFiles.replaceFile(file.resolveSibling(ORIGIN_FILE_NAME), readIdentity(file));
     }
 
-    /** Returns bytes that differ for each copy of file. */
+    /** Returns bytes that differ for each copy of file, and for a link to it in another directory. */
     private static byte[] readIdentity(Path file) throws IOException {
+        Path directory = file.resolveSibling(".").toRealPath();
         BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        return (attributes.fileKey() + " " + attributes.creationTime() + " " + file.toRealPath())
+        return (attributes.fileKey() + " " + attributes.creationTime() + " " + directory)
                 .getBytes(StandardCharsets.UTF_8);
     }
 

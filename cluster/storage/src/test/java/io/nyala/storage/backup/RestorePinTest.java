@@ -35,15 +35,18 @@ class RestorePinTest {
         RestorePin.savePath(original, pin);
         Path copy = Files.createDirectory(directory.resolve("copy"));
         Path linkedCopy = Files.createDirectory(directory.resolve("linked"));
+        Path symbolicCopy = Files.createDirectory(directory.resolve("symbolic"));
         try (Stream<Path> files = Files.list(original)) {
             for (Path file : files.toList()) {
                 Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
                 Files.createLink(linkedCopy.resolve(file.getFileName()), file);
+                Files.createSymbolicLink(symbolicCopy.resolve(file.getFileName()), file);
             }
         }
 
         RestorePin.abandonPin(copy);
         RestorePin.abandonPin(linkedCopy);
+        RestorePin.abandonPin(symbolicCopy);
         assertThat(pin).exists();
 
         RestorePin.abandonPin(original);
