@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.nyala</groupId>
     <artifactId>nyala</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>nyala-runtime</artifactId>

@@ -15,7 +15,7 @@ public final class FeatureLevel {
     public static final int MINIMUM = 5;
 
     /** The highest level that this release can apply, and that of a new cluster. */
-    public static final int SUPPORTED = 7;
+    public static final int SUPPORTED = 8;
 
     /** Ends each message about a peer that does not support MINIMUM. */
     public static final String FULL_STOP_HINT = "a rolling upgrade from below feature level " + MINIMUM
