@@ -7,11 +7,11 @@ import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
 import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.security.AuditLog;
-import io.nyala.coordinator.session.AppendBatcher;
 import io.nyala.coordinator.session.ProtocolSession;
 import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.statement.Commands;
 import io.nyala.coordinator.system.CatalogView;
+import io.nyala.coordinator.write.TransactionWriter;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.ExecutionEngine;
 import io.nyala.execution.spill.DiskLimit;
@@ -69,7 +69,7 @@ public final class Coordinator implements SessionProvider {
                 new DerivedDataService(
                         new DerivedDataService.Environment(transport, membership, metadata, fileStore, engine)),
                 new QueryHistory(transport, membership),
-                new AppendBatcher(),
+                new TransactionWriter(),
                 new AuditLog(),
                 memory,
                 executionConfig.queryMemoryLimitBytes(),

@@ -2,11 +2,11 @@ package io.nyala.coordinator.modification;
 
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.query.TableScans;
-import io.nyala.coordinator.session.FileLocker;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.session.UpsertWriter;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.coordinator.write.FileLocker;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;

@@ -4,14 +4,15 @@ import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.driver.Plan;
 import io.nyala.coordinator.label.SourceQuery;
-import io.nyala.coordinator.session.FileLocker;
-import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.session.StatementContext.Plan;
-import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.transaction.KeySource;
+import io.nyala.coordinator.write.FileLocker;
+import io.nyala.coordinator.write.KeyChecker;
+import io.nyala.coordinator.write.TableWriteRunner;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
@@ -311,7 +312,7 @@ public final class Modification implements AutoCloseable {
         }
     }
 
-    private KeyChecker.KeySource findKeySource() {
+    private KeySource findKeySource() {
         List<Integer> keyIds = PrimaryKey.of(table).columnIds();
         boolean assignsKey = statement.actions().stream()
                 .filter(action -> action.kind() == RowAction.Kind.UPDATE)
@@ -319,9 +320,7 @@ public final class Modification implements AutoCloseable {
                 .flatMap(assignment -> assignment.columnNames().stream())
                 .anyMatch(name ->
                         keyIds.contains(table.findColumn(name).orElseThrow().id()));
-        return assignsKey
-                ? KeyChecker.KeySource.UNKNOWN
-                : statement.upsert() == null ? KeyChecker.KeySource.MOVED : KeyChecker.KeySource.UPSERTED;
+        return assignsKey ? KeySource.UNKNOWN : statement.upsert() == null ? KeySource.MOVED : KeySource.UPSERTED;
     }
 
     /** Gives each file with a changed row either a deletion vector or a replacement. */

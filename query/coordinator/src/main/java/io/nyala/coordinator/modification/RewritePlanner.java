@@ -2,8 +2,8 @@ package io.nyala.coordinator.modification;
 
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.query.TableScans;
-import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.write.TableWriteRunner;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;

@@ -2,7 +2,7 @@ package io.nyala.coordinator.modification;
 
 import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.query.TableScans;
-import io.nyala.coordinator.session.PlanRunner;
+import io.nyala.coordinator.driver.PlanRunner;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.metadata.Change;

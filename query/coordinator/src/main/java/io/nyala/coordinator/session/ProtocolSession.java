@@ -232,7 +232,7 @@ public final class ProtocolSession implements ClientSession {
         session.getMemory().close();
     }
 
-    Session getSession() {
+    public Session getSession() {
         return session;
     }
 

@@ -5,6 +5,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.driver.Cancellation;
+import io.nyala.coordinator.driver.QuerySession;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.transaction.CatalogCalls;
 import io.nyala.coordinator.transaction.CommitClients;
@@ -13,10 +15,10 @@ import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.Producer;
 import io.nyala.coordinator.transaction.TemporarySchema;
 import io.nyala.coordinator.transaction.Transaction;
+import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.object.CatalogObject;
 import io.nyala.parser.SqlParser;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
@@ -28,11 +30,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one client, and the boundaries of its transactions. */
-public final class Session {
+public final class Session implements QuerySession {
     private final SessionServices services;
     private final Function<Statement, Command> commandFactory;
     private final int roleId;
@@ -90,6 +93,7 @@ public final class Session {
                 services.auditLog());
     }
 
+    @Override
     public int getRoleId() {
         return roleId;
     }
@@ -107,10 +111,11 @@ public final class Session {
     }
 
     /** For an internal session, which begins no statement. */
-    void setResourceGroup(ResourceGroup group) {
+    public void setResourceGroup(ResourceGroup group) {
         resourceGroup = group;
     }
 
+    @Override
     public SessionSettings getSettings() {
         return settings;
     }
@@ -140,6 +145,7 @@ public final class Session {
         memory.checkSavepointQuota(getTransaction());
     }
 
+    @Override
     public TemporarySchema getTemporarySchema() {
         return temporarySchema;
     }
@@ -152,6 +158,7 @@ public final class Session {
         return portals;
     }
 
+    @Override
     public Cancellation getCancellation() {
         return cancellation;
     }
@@ -160,6 +167,7 @@ public final class Session {
         return channel;
     }
 
+    @Override
     public CatalogCalls getCatalogCalls() {
         return catalogCalls;
     }
@@ -196,7 +204,7 @@ public final class Session {
                         .createRecord(services.metadata().getSnapshot())
                         .ifPresent(current.getSequenceRecords()::add);
             }
-            services.appendBatcher().commitTransaction(context, () -> commitAlone(context));
+            services.writePath().commitChanges(context);
             settings.clearLocalValues();
             if (!current.getSequenceRecords().isEmpty()) {
                 current.getProducer().resetSequence();
@@ -214,19 +222,12 @@ public final class Session {
         portals.finishTransaction(true);
     }
 
-    /** Writes the buffered rows, and sends the transaction as a catalog commit of its own. */
-    Optional<CommitResult> commitAlone(StatementContext context) {
+    /** Sends the transaction, whose rows are written and checked. rebaser is as in Committer.commitTransaction. */
+    public Optional<CommitResult> sendCommit(Consumer<List<Change>> rebaser) {
         Transaction current = getTransaction();
-        context.flushRows();
-        CompactionReversal reversal = CompactionReversal.writeCopies(context);
-        new KeyChecker(context).checkCommit(reversal::rebaseChanges);
         isCommitUnreported = !current.getWriteQueryIds().isEmpty();
-        List<CatalogObject> derivedObjects =
-                DerivedDataWait.listCreatedObjects(current.getPendingChanges().getChanges());
-        Optional<CommitResult> result = committer.commitTransaction(current, reversal::rebaseChanges);
-
+        Optional<CommitResult> result = committer.commitTransaction(current, rebaser);
         result.ifPresent(this::recordCommit);
-        result.ifPresent(commit -> DerivedDataWait.waitUntilBuilt(this, derivedObjects, commit.version()));
         return result;
     }
 
@@ -239,8 +240,8 @@ public final class Session {
                 List<List<Object>> rows = buffer.takeUncheckedRows();
                 if (!rows.isEmpty()) {
                     cancellation.beginStatement(settings.getMillis(Setting.STATEMENT_TIMEOUT), resourceGroup);
-                    new KeyChecker(context)
-                            .checkBufferedRows(context.getScopes().planFenced(scope -> scope), buffer, rows);
+                    services.writePath()
+                            .checkBufferedKeys(context, context.getScopes().planFenced(scope -> scope), buffer, rows);
                 }
             }
         } catch (NyalaException e) {
@@ -253,14 +254,14 @@ public final class Session {
     }
 
     /** Records that another session may send a commit with this one's rows. The result reverts that, once the commit has failed without effect. */
-    Runnable markCommitUnreported() {
+    public Runnable markCommitUnreported() {
         boolean wasUnreported = isCommitUnreported;
         isCommitUnreported = true;
         return () -> isCommitUnreported = wasUnreported;
     }
 
     /** Commits as part of the last statement, whose row of the query history then has the commit's time and outcome. */
-    void commitImplicitly() {
+    public void commitImplicitly() {
         StatementContext statement = Objects.requireNonNullElseGet(
                 uncommittedStatement, () -> new StatementContext(this, "", Parameters.NONE));
         uncommittedStatement = null;
@@ -374,6 +375,17 @@ public final class Session {
     boolean isOverMemoryQuota() {
         updateRetainedBytes();
         return memory.isOverQuota();
+    }
+
+    @Override
+    public void prepareWait() {
+        fence.discardPoll();
+        throttle.releaseSlot();
+    }
+
+    /** Makes the session's later snapshots include the commit of metadataVersion. */
+    public void recordVersion(long metadataVersion) {
+        fence.recordVersion(metadataVersion);
     }
 
     SessionFence getFence() {

@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.coordinator.derived.DerivedDataService;
+import io.nyala.coordinator.driver.QueryServices;
 import io.nyala.coordinator.security.AuditLog;
 import io.nyala.external.cache.ExternalFiles;
 import io.nyala.health.MembershipService;
@@ -26,8 +27,12 @@ public record SessionServices(
         PreparedPlans preparedPlans,
         DerivedDataService derivedData,
         QueryHistory history,
-        AppendBatcher appendBatcher,
+        WritePath writePath,
         AuditLog auditLog,
         WorkerMemory memory,
         long queryMemoryBytes,
-        @Nullable ExternalFiles externalFiles) {}
+        @Nullable ExternalFiles externalFiles) {
+    QueryServices getQueryServices() {
+        return new QueryServices(metadata, membership, fileStore, runner, preparedPlans, derivedData, queryMemoryBytes);
+    }
+}

@@ -5,11 +5,16 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.coordinator.change.ExternalTargets;
+import io.nyala.coordinator.change.UnboundViews;
 import io.nyala.coordinator.conflict.ActingRoles;
+import io.nyala.coordinator.driver.MetadataRepairWait;
+import io.nyala.coordinator.driver.PlanRunner;
+import io.nyala.coordinator.driver.QueryStatement;
 import io.nyala.coordinator.label.WriteStatement;
 import io.nyala.coordinator.security.AccessDependencies;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;
+import io.nyala.coordinator.transaction.KeySource;
 import io.nyala.coordinator.transaction.PendingChanges;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.Change;
@@ -18,11 +23,8 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
-import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.planner.AdaptivePlanner;
 import io.nyala.parser.ast.ParsedStatement;
 import io.nyala.parser.ast.Statement;
-import io.nyala.plan.PlanNode;
 import io.nyala.runtime.history.QueryHistory;
 import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.proto.QueryInfo;
@@ -40,7 +42,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement: its changes to the transaction, and its entry in the query history. */
-public final class StatementContext {
+public final class StatementContext implements QueryStatement {
     private static final long MAX_BUFFERED_BYTES = 16 << 20;
     private static final int MAX_RECORDED_TABLE_COUNT = 100;
 
@@ -56,19 +58,7 @@ public final class StatementContext {
     /** Whether this context exists only to write an InsertBuffer. */
     private boolean isFlushing;
 
-    /** A plan with the scope that it was made in. */
-    public record Plan(
-            SnapshotScope scope,
-            PlannedQuery query,
-            PlanNode analyzedRoot,
-            @Nullable AdaptivePlanner planner) {
-        /** Creates a plan that is never revised. */
-        public Plan(SnapshotScope scope, PlannedQuery query, PlanNode analyzedRoot) {
-            this(scope, query, analyzedRoot, null);
-        }
-    }
-
-    StatementContext(Session session, String text, Parameters parameters) {
+    public StatementContext(Session session, String text, Parameters parameters) {
         this(session, text, parameters, null);
     }
 
@@ -78,7 +68,7 @@ public final class StatementContext {
         this.text = text;
         this.parameters = parameters;
         scopes = new StatementScopes(this, session, prepared);
-        runner = new PlanRunner(this, session, prepared);
+        runner = new PlanRunner(this, session, session.getServices().getQueryServices());
         audit = new StatementAudit(this, session);
     }
 
@@ -143,8 +133,7 @@ public final class StatementContext {
 
     /** Waits for future, and cancels it if the statement is cancelled. */
     public <T> T awaitResult(CompletableFuture<T> future) {
-        session.getFence().discardPoll();
-        session.getThrottle().releaseSlot();
+        session.prepareWait();
         CompletableFuture<T> copy = future.copy();
         getTrackedQuery().getCancellationFuture().thenAccept(copy::completeExceptionally);
         try {
@@ -177,14 +166,14 @@ public final class StatementContext {
 
     /** Validates changes and adds them to the transaction. A later getScope includes them. */
     public void addChanges(List<? extends Change> changes) {
-        addChanges(changes, KeyChecker.KeySource.UNKNOWN);
+        addChanges(changes, KeySource.UNKNOWN);
     }
 
-    public void addChanges(List<? extends Change> changes, KeyChecker.KeySource keySource) {
+    public void addChanges(List<? extends Change> changes, KeySource keySource) {
         scopes.findScope()
                 .ifPresent(
                         scope -> changes.forEach(change -> ExternalTargets.checkChange(scope.getSnapshot(), change)));
-        new KeyChecker(this).checkChanges(addToTransaction(changes), changes, keySource);
+        session.getServices().writePath().checkAddedKeys(this, addToTransaction(changes), changes, keySource);
     }
 
     /** Like addChanges, and may also change the files and columns of an external table. */
@@ -244,7 +233,8 @@ public final class StatementContext {
         recordRead(getScope().committedSnapshot(), relation.getId(), readsRows);
     }
 
-    void recordRead(MetadataSnapshot committedSnapshot, int relationId, boolean readsRows) {
+    @Override
+    public void recordRead(MetadataSnapshot committedSnapshot, int relationId, boolean readsRows) {
         if (!isDescribing()) {
             getTransaction().getPendingChanges().recordRead(this, committedSnapshot, relationId, readsRows);
         }
@@ -271,7 +261,9 @@ public final class StatementContext {
         recordTables(scopes.findScope().orElseThrow().getSnapshot(), List.of(table.getId()));
         InsertBuffer buffer = buffers.computeIfAbsent(table.getId(), _ -> emptyBuffer);
         if (getTransaction().isBlock() && upsertWriter == null) {
-            new KeyChecker(this).checkBufferedRows(scopes.findScope().orElseThrow(), buffer, rows);
+            session.getServices()
+                    .writePath()
+                    .checkBufferedKeys(this, scopes.findScope().orElseThrow(), buffer, rows);
         } else if (upsertWriter == null) {
             buffer.deferKeyCheck(rows);
         }
@@ -308,13 +300,12 @@ public final class StatementContext {
             upsertWriter.writeRows(context, buffer);
             scopes.rebaseScope(context.getScope().committedSnapshot());
         } else {
-            TableWriteRunner writer = new TableWriteRunner(this, buffer.getTable());
-            writer.appendFiles(
-                    writer.writeBatches(scopes.createScope(scopes.getUnfencedSnapshot()), buffer.getBatches()));
+            session.getServices().writePath().appendRows(this, buffer);
         }
     }
 
     /** Enters the statement into the query history on the first call. One without text is not listed there. */
+    @Override
     public TrackedQuery getTrackedQuery() {
         if (trackedQuery == null) {
             trackedQuery = session.getServices()
@@ -352,8 +343,13 @@ public final class StatementContext {
         return trackedQuery != null;
     }
 
-    /** Adds the names of the tables and views of objectIds to the statement's row of the query history. */
-    void recordTables(MetadataSnapshot snapshot, Collection<Integer> objectIds) {
+    @Override
+    public boolean recordPlanning() {
+        return prepared != null && prepared.recordPlanning();
+    }
+
+    @Override
+    public void recordTables(MetadataSnapshot snapshot, Collection<Integer> objectIds) {
         getTrackedQuery()
                 .updateRecord(record -> objectIds.stream()
                         .flatMap(objectId -> snapshot.findRelation(objectId).stream())
@@ -363,7 +359,7 @@ public final class StatementContext {
                         .forEach(record::addTableNames));
     }
 
-    void finishStatement(@Nullable Throwable error) {
+    public void finishStatement(@Nullable Throwable error) {
         if (error instanceof NyalaException exception) {
             audit.recordError(exception);
         }
@@ -381,7 +377,8 @@ public final class StatementContext {
                 .orElse(ActingRoles.NONE);
     }
 
-    void updateInfo(Consumer<QueryInfo.Builder> update) {
+    @Override
+    public void updateInfo(Consumer<QueryInfo.Builder> update) {
         if (!isDescribing()) {
             getTrackedQuery().updateInfo(update);
         }

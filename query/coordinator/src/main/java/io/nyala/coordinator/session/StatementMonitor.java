@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.driver.Cancellation;
 import io.nyala.function.EvaluationMonitor;
 
 /** Stops the work of a session's own thread on cancellation: planning, and expressions such as those of INSERT ... VALUES. */

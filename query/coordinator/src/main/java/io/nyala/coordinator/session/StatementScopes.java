@@ -7,6 +7,7 @@ import io.nyala.analyzer.context.VolatileValues;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.Revocations;
+import io.nyala.coordinator.driver.MetadataRepairWait;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.EvaluationContext;
@@ -111,7 +112,7 @@ public final class StatementScopes {
     }
 
     /** Returns nothing if the statement has not been analyzed. */
-    Optional<SnapshotScope> findScope() {
+    public Optional<SnapshotScope> findScope() {
         return Optional.ofNullable(scope);
     }
 
@@ -130,17 +131,17 @@ public final class StatementScopes {
     }
 
     /** Returns a scope without the transaction's changes. */
-    SnapshotScope createCommittedScope(MetadataSnapshot snapshot) {
+    public SnapshotScope createCommittedScope(MetadataSnapshot snapshot) {
         return createScope(snapshot, session.createCommittedView(snapshot));
     }
 
-    MetadataSnapshot getUnfencedSnapshot() {
+    public MetadataSnapshot getUnfencedSnapshot() {
         return Objects.requireNonNullElseGet(
                 session.getTransaction().getPinnedSnapshot(),
                 session.getServices().metadata()::getSnapshot);
     }
 
-    SnapshotScope createScope(MetadataSnapshot committedSnapshot) {
+    public SnapshotScope createScope(MetadataSnapshot committedSnapshot) {
         return createScope(committedSnapshot, session.createCatalogView(committedSnapshot));
     }
 

@@ -7,6 +7,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ResultColumn;
 import io.nyala.coordinator.client.StatementDescription;
+import io.nyala.coordinator.driver.Plan;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.PreparedStatement;
@@ -64,7 +65,7 @@ final class ExecuteCommand implements Explainable {
     }
 
     @Override
-    public StatementContext.Plan getPlan(StatementContext context) {
+    public Plan getPlan(StatementContext context) {
         describeColumns(context);
         return ExplainCommand.toExplainable(requireNonNull(bound).command()).getPlan(bound.context());
     }

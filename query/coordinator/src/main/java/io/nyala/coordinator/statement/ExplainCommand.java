@@ -3,6 +3,7 @@ package io.nyala.coordinator.statement;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.driver.Plan;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
@@ -60,7 +61,7 @@ final class ExplainCommand implements Command {
         if (!isAnalyze) {
             context.getScopes().getVolatileValues().skipExecution();
         }
-        StatementContext.Plan plan = explained.getPlan(context);
+        Plan plan = explained.getPlan(context);
         PlanPrinter.Annotations annotations = isAnalyze ? explained.runProfiled(context) : plan.query();
         List<PlannedQuery> revisions =
                 plan.planner() == null ? List.of() : plan.planner().getRevisions();

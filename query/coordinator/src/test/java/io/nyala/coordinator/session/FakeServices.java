@@ -1,6 +1,7 @@
 package io.nyala.coordinator.session;
 
 import io.nyala.coordinator.security.AuditLog;
+import io.nyala.coordinator.write.TransactionWriter;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.health.MembershipService;
 import io.nyala.metadata.MetadataService;
@@ -26,7 +27,7 @@ public final class FakeServices {
                 null,
                 null,
                 new QueryHistory(transport, null),
-                new AppendBatcher(),
+                new TransactionWriter(),
                 new AuditLog(),
                 WorkerMemory.createQuotas(new MemoryPool(1 << 20)),
                 0,

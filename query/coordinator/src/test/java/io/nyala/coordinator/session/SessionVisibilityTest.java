@@ -12,6 +12,7 @@ import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.Portal;
 import io.nyala.coordinator.statement.Commands;
+import io.nyala.coordinator.write.FileLocker;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;
 import io.nyala.metadata.MetadataService;

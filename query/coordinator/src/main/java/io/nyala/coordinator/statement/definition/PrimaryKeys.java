@@ -2,8 +2,8 @@ package io.nyala.coordinator.statement.definition;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.write.KeyChecker;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.column.Column;

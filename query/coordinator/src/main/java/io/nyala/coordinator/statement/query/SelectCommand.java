@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.driver.Plan;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.RowSource;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;

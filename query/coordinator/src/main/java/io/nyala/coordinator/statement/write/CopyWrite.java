@@ -4,7 +4,7 @@ import io.nyala.common.Futures;
 import io.nyala.coordinator.copy.CopyInput;
 import io.nyala.coordinator.copy.CopyReader;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.session.TableWriteRunner;
+import io.nyala.coordinator.write.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.statistics.WriteStatistics;

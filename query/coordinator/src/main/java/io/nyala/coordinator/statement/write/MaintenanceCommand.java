@@ -3,12 +3,12 @@ package io.nyala.coordinator.statement.write;
 import io.nyala.analyzer.query.TableScans;
 import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
-import io.nyala.coordinator.session.FileLocker;
-import io.nyala.coordinator.session.KeyChecker;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.transaction.KeySource;
+import io.nyala.coordinator.write.FileLocker;
+import io.nyala.coordinator.write.TableWriteRunner;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
@@ -93,7 +93,7 @@ public record MaintenanceCommand(Statement.Maintenance maintenance) implements C
                                         .map(TableWrites::removeFileKey)
                                         .toList(),
                                 result.statistics())),
-                KeyChecker.KeySource.MOVED);
+                KeySource.MOVED);
     }
 
     private static Set<Long> findFileIdsWithDeletedRows(MetadataSnapshot snapshot, int tableId) {

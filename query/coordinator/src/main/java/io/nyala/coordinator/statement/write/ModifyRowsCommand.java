@@ -4,6 +4,7 @@ import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ResultColumn;
+import io.nyala.coordinator.driver.Plan;
 import io.nyala.coordinator.modification.BufferedUpsert;
 import io.nyala.coordinator.modification.Modification;
 import io.nyala.coordinator.modification.UpsertPartitions;
@@ -91,7 +92,7 @@ public final class ModifyRowsCommand implements Explainable {
     }
 
     @Override
-    public StatementContext.Plan getPlan(StatementContext context) {
+    public Plan getPlan(StatementContext context) {
         return getFirstModification(context).getSearchPlan();
     }
 

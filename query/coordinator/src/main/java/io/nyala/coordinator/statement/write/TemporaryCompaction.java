@@ -2,8 +2,8 @@ package io.nyala.coordinator.statement.write;
 
 import io.nyala.analyzer.context.AnalyzedQuery;
 import io.nyala.coordinator.session.StatementContext;
-import io.nyala.coordinator.session.TableWriteRunner;
 import io.nyala.coordinator.system.SnapshotScope;
+import io.nyala.coordinator.write.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.Change;

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.driver;
 
 import io.nyala.metadata.blob.CorruptBlobException;
 import java.time.Duration;
@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Repeats a step of a statement that has met a corrupt metadata file, whose content the worker copies from another node. */
-final class MetadataRepairWait {
+public final class MetadataRepairWait {
     /** Includes the statement's earlier waits for the catalog. */
     private static final long TIMEOUT_NANOS = Duration.ofSeconds(8).toNanos();
 
@@ -16,7 +16,7 @@ final class MetadataRepairWait {
     private MetadataRepairWait() {}
 
     /** @param step must have no effect if it fails */
-    static <T> T callWithRetries(Session session, Supplier<T> step) {
+    public static <T> T callWithRetries(QuerySession session, Supplier<T> step) {
         while (true) {
             try {
                 return step.get();

@@ -1,9 +1,10 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.analyzer.query.NotNullChecks;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.session.StatementContext.Plan;
+import io.nyala.coordinator.driver.Plan;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.TemporarySchema;
 import io.nyala.execution.write.TableWrites;

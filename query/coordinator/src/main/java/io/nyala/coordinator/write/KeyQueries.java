@@ -1,6 +1,8 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.analyzer.query.TableScans;
+import io.nyala.coordinator.driver.PlanRunner;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.write.TableWrites;
 import io.nyala.function.expression.ComparisonOperator;

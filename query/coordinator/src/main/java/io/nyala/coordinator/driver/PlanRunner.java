@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.driver;
 
 import io.nyala.analyzer.query.ViewBarriers;
 import io.nyala.common.ErrorKind;
@@ -11,7 +11,6 @@ import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.coordinator.security.PolicyGuard;
 import io.nyala.coordinator.security.UnreadableFiles;
-import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.execution.pipeline.RowLimitException;
 import io.nyala.execution.rollup.MissingEntryException;
@@ -67,18 +66,18 @@ import org.slf4j.LoggerFactory;
 public final class PlanRunner implements SourceQuery.Runner {
     private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
 
-    private final StatementContext statement;
-    private final Session session;
-    private final @Nullable PreparedStatement prepared;
+    private final QueryStatement statement;
+    private final QuerySession session;
+    private final QueryServices services;
     private final Set<Integer> readTableIds = new HashSet<>();
     private final DerivedDataUsage derivedData;
     private final FaultDeadline faultDeadline = new FaultDeadline();
 
-    PlanRunner(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
+    public PlanRunner(QueryStatement statement, QuerySession session, QueryServices services) {
         this.statement = statement;
         this.session = session;
-        this.prepared = prepared;
-        derivedData = new DerivedDataUsage(session.getServices().derivedData());
+        this.services = services;
+        derivedData = new DerivedDataUsage(services.derivedData());
     }
 
     @Override
@@ -87,7 +86,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     }
 
     /** Returns the set to which createPlan adds the tables that a plan reads. */
-    Set<Integer> getReadTableIds() {
+    public Set<Integer> getReadTableIds() {
         return readTableIds;
     }
 
@@ -112,8 +111,8 @@ public final class PlanRunner implements SourceQuery.Runner {
             SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns, PlanNode analyzedRoot) {
         PlanningContext context = createAdaptiveContext(planScope);
         AdaptivePlanner planner = new AdaptivePlanner(root, resultColumns, context);
-        PlannedQuery query = prepared != null && prepared.recordPlanning()
-                ? session.getServices().preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
+        PlannedQuery query = statement.recordPlanning()
+                ? services.preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
                 : QueryPlanner.planQuery(root, resultColumns, context);
         return new Plan(planScope, query, analyzedRoot, planner);
     }
@@ -125,7 +124,6 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     /** Returns the context for a plan that an AdaptivePlanner can replace. */
     private PlanningContext createAdaptiveContext(SnapshotScope planScope) {
-        SessionServices services = session.getServices();
         return new PlanningContext(
                 planScope.getSnapshot(),
                 planScope.evaluationContext(),
@@ -185,7 +183,6 @@ public final class PlanRunner implements SourceQuery.Runner {
         Plan verified = plan;
         if (barrierCount > 0) {
             verified = verifyPruning(plan);
-            SessionServices services = session.getServices();
             new UnreadableFiles(
                             services.metadata().getSnapshot(),
                             services.membership().getView(),
@@ -231,7 +228,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     }
 
     private QueryResult runWithRollups(Plan plan, RunOptions options) {
-        DerivedDataService service = session.getServices().derivedData();
+        DerivedDataService service = services.derivedData();
         PlannedQuery query = plan.query();
         while (true) {
             try {
@@ -265,7 +262,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                 || firstQuery.checks().equals(PlanChecks.NONE)) {
             return runRestricted(firstQuery.withChecks(PlanChecks.NONE), plan, options);
         }
-        CorrectionCache cache = session.getServices().runner().getCorrectionCache();
+        CorrectionCache cache = services.runner().getCorrectionCache();
         String cacheTag = options.cacheTag();
         int fingerprint = cacheTag == null
                 ? 0
@@ -346,13 +343,12 @@ public final class PlanRunner implements SourceQuery.Runner {
             limit.checkBarrierEstimate(
                     fragments, query::getInfo, statistics, files -> estimateFileBytes(files, statistics, plan));
         }
-        session.getFence().discardPoll();
-        session.getThrottle().releaseSlot();
+        session.prepareWait();
         QueryRequest request = new QueryRequest(
                 fragments,
                 plan.scope().getSnapshot(),
-                session.getServices().metadata()::getSnapshot,
-                session.getServices().fileStore()::isReplicaConfirmed,
+                services.metadata()::getSnapshot,
+                services.fileStore()::isReplicaConfirmed,
                 plan.scope().evaluationContext(),
                 options,
                 session.getCatalogCalls().createWriteOpener(() -> writesTemporaryTable(plan)));
@@ -362,7 +358,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                     () -> session.getCancellation()
                             .runCancellable(
                                     query::cancelQuery,
-                                    () -> session.getServices().runner().runQuery(request, query, faultDeadline)));
+                                    () -> services.runner().runQuery(request, query, faultDeadline)));
         } catch (NyalaException e) {
             // A missing file is reported as an outage if another holder is down.
             if (e.hasKind(ErrorKind.CORRUPTION)
@@ -375,8 +371,7 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     /** The session resolved its group before the fence, and may have missed a new limit. */
     private ScanLimit resolveScanLimit() {
-        return new ScanLimit(
-                ResourceGroup.resolveForRole(session.getServices().metadata().getSnapshot(), session.getRoleId()));
+        return new ScanLimit(ResourceGroup.resolveForRole(services.metadata().getSnapshot(), session.getRoleId()));
     }
 
     /** The ordinary estimate of the limit divides the sizes of whole files by the statistics of all columns. */
@@ -403,7 +398,7 @@ public final class PlanRunner implements SourceQuery.Runner {
 
     /** A file of an expired version is missing, not damaged. */
     private void checkVersionsAreRetained(Plan plan) {
-        TableHistory history = session.getServices().metadata().getSnapshot().getHistory();
+        TableHistory history = services.metadata().getSnapshot().getHistory();
         plan.query().plan().fragments().stream()
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
                 .forEach(scan -> history.checkRetained(

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import static io.nyala.coordinator.session.FakeServices.createFake;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +8,11 @@ import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.InternalChannel;
+import io.nyala.coordinator.session.FakeServices;
+import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.SessionServices;
+import io.nyala.coordinator.session.StatementContext;
+import io.nyala.coordinator.session.UpsertWriter;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.CommitResult;

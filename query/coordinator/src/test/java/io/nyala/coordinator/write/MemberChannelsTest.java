@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.ErrorKind;
@@ -6,6 +6,10 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientChannel;
+import io.nyala.coordinator.session.ProtocolSession;
+import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.SessionServices;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.transaction.CatalogCalls;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.metadata.Change;
@@ -88,7 +92,7 @@ final class AppendBatch {
         }
         OptionalLong version = Futures.awaitResult(commitVersion);
         session.getCatalogCalls().recordWait(batchWaitNanos);
-        version.ifPresentOrElse(session.getFence()::recordVersion, markReversal);
+        version.ifPresentOrElse(session::recordVersion, markReversal);
         return version.isPresent();
     }
 
@@ -111,7 +115,7 @@ final class AppendBatch {
             session.getTransaction().getSequenceRecords().addAll(sequenceRecords);
             StatementContext context = new StatementContext(session, "", Parameters.NONE);
             try {
-                CommitResult result = session.commitAlone(context).orElseThrow();
+                CommitResult result = SoleCommit.commitTransaction(context).orElseThrow();
                 return result.duplicateLabel() ? OptionalLong.empty() : OptionalLong.of(result.version());
             } catch (RuntimeException | StackOverflowError | OutOfMemoryError e) {
                 NyalaException error = state.get() == State.SENDING

@@ -1,6 +1,7 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.analyzer.query.TableScans;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.execution.write.WriteResult;

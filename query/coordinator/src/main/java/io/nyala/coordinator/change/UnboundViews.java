@@ -1,8 +1,7 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.change;
 
 import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.query.GainedRowFields;
-import io.nyala.coordinator.change.ChangeTargets;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.Operation;
@@ -22,11 +21,11 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Upgrades the views that earlier releases stored as text alone or without their row fields, which a rename or a new column would break. */
-final class UnboundViews {
+public final class UnboundViews {
     private UnboundViews() {}
 
     /** Returns changes, preceded by those that bind the names which they change in the views that lack a record of them. */
-    static List<? extends Change> bindBeforeRenames(
+    public static List<? extends Change> bindBeforeRenames(
             Supplier<MetadataSnapshot> snapshotSupplier, List<? extends Change> changes) {
         if (changes.stream().noneMatch(change -> isRename(change) || changesColumnNames(change))) {
             return changes;

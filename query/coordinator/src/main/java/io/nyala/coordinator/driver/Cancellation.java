@@ -1,4 +1,4 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.driver;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.Futures;
@@ -46,7 +46,7 @@ public final class Cancellation {
     }
 
     /** Runs body. A cancellation meanwhile calls cancelHandler, which must make body return and must not block. */
-    <T> T runCancellable(Consumer<NyalaException> cancelHandler, Supplier<T> body) {
+    public <T> T runCancellable(Consumer<NyalaException> cancelHandler, Supplier<T> body) {
         synchronized (this) {
             checkNotCancelled();
             handler = cancelHandler;
@@ -61,7 +61,7 @@ public final class Cancellation {
     }
 
     /** Starts the session's timeout, or that of group if it is shorter, unless an earlier message of the same statement has. */
-    synchronized void beginStatement(long sessionTimeoutMillis, ResourceGroup group) {
+    public synchronized void beginStatement(long sessionTimeoutMillis, ResourceGroup group) {
         isRequestActive = true;
         checkNotCancelled();
         if (timer == null) {
@@ -71,7 +71,7 @@ public final class Cancellation {
     }
 
     /** Replaces the timeout of the current statement. The new one also counts from the statement's beginning. */
-    synchronized void replaceTimeout(long sessionTimeoutMillis, ResourceGroup group) {
+    public synchronized void replaceTimeout(long sessionTimeoutMillis, ResourceGroup group) {
         finishStatement();
         long groupTimeoutMillis = group.getLimit(GroupOption.MAX_STATEMENT_TIME);
         long timeoutMillis =
@@ -89,7 +89,7 @@ public final class Cancellation {
         }
     }
 
-    synchronized void finishStatement() {
+    public synchronized void finishStatement() {
         if (timer != null) {
             timer.cancel(false);
             timer = null;
@@ -97,7 +97,7 @@ public final class Cancellation {
     }
 
     /** Ends a query message or a pipeline. Cancel requests are ignored until the next statement begins. */
-    synchronized void finishRequest() {
+    public synchronized void finishRequest() {
         finishStatement();
         isRequestActive = false;
         if (!isPermanent) {
@@ -105,13 +105,13 @@ public final class Cancellation {
         }
     }
 
-    synchronized void cancelStatement(String cause) {
+    public synchronized void cancelStatement(String cause) {
         if (isRequestActive) {
             setReason(new NyalaException(SqlState.QUERY_CANCELED, "canceling statement due to " + cause));
         }
     }
 
-    synchronized void cancelSession(NyalaException sessionReason) {
+    public synchronized void cancelSession(NyalaException sessionReason) {
         isPermanent = true;
         setReason(sessionReason);
     }

@@ -1,8 +1,10 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.FileLocks;
 import io.nyala.metadata.MetadataService;
@@ -171,7 +173,7 @@ public final class FileLocker {
             if (isNewVersion) {
                 if (!containsFiles(snapshot, lock.tableId(), FileLocks.selectFileIds(lock.fileIds()))) {
                     // The restart must not read an earlier snapshot, which still has the files.
-                    session.getFence().recordVersion(snapshot.getVersion());
+                    session.recordVersion(snapshot.getVersion());
                     retainRequest(snapshot, reservation.queuedRequest);
                     return false;
                 }
@@ -281,7 +283,7 @@ public final class FileLocker {
             committedVersion = session.getCatalogCalls()
                     .commitChanges(List.of(change), List.of(), false)
                     .version();
-            session.getFence().recordVersion(committedVersion);
+            session.recordVersion(committedVersion);
         } catch (NyalaException e) {
             // No row has changed, whatever became of this commit.
             throw e.hasKind(ErrorKind.UNKNOWN_OUTCOME)

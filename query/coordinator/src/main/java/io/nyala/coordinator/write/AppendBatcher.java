@@ -1,6 +1,8 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.nyala.coordinator.session.Session;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.metadata.access.Role;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Lets the small appends of one worker's sessions share files and commits. An append commits by itself unless another one to
  * its table is running. Otherwise it joins the AppendBatch that starts next. Thread-safe. See journal/streaming-appends.md.
  */
-public final class AppendBatcher {
+final class AppendBatcher {
     private static final long MAX_APPEND_BYTES = 1 << 20;
     private static final long MAX_BATCH_BYTES = 16 << 20;
 
@@ -70,8 +72,9 @@ public final class AppendBatcher {
     @GuardedBy("this")
     private final Map<Target, CommitQueue> queues = new HashMap<>();
 
-    /** Commits the transaction of context in a batch, or else by soleCommit. */
-    void commitTransaction(StatementContext context, Runnable soleCommit) {
+    /** Commits the transaction of context in a batch, or else by itself. */
+    void commitTransaction(StatementContext context) {
+        Runnable soleCommit = () -> SoleCommit.commitTransaction(context);
         InsertBuffer buffer = findShareableBuffer(context.getSession());
         if (buffer == null) {
             soleCommit.run();

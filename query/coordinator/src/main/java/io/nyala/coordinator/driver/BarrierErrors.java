@@ -1,9 +1,8 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.driver;
 
 import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.coordinator.session.StatementContext.Plan;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.authorization.ColumnGrant;
 import io.nyala.metadata.column.Column;

@@ -1,10 +1,12 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.coordinator.transaction.InsertBuffer;
 import io.nyala.coordinator.transaction.KeyAddition;
+import io.nyala.coordinator.transaction.KeySource;
 import io.nyala.coordinator.transaction.PendingChanges;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
@@ -27,15 +29,6 @@ import java.util.stream.Collectors;
  * again if others have added files to them. See journal/primary-keys.md.
  */
 public record KeyChecker(StatementContext context) {
-    /** What a statement knows about the keys of the files that it adds. */
-    public enum KeySource {
-        /** It has removed each of them from another file. */
-        MOVED,
-        /** ON CONFLICT has found or removed each of them, so they can only repeat among themselves. */
-        UPSERTED,
-        UNKNOWN
-    }
-
     /** Throws unless key can become the primary key of table. */
     public void checkExistingRows(TableMetadata table, PrimaryKey key) {
         KeyQueries queries = new KeyQueries(context, context.getScope(), table, key);

@@ -1,9 +1,13 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.InternalChannel;
+import io.nyala.coordinator.session.Command;
+import io.nyala.coordinator.session.ProtocolSession;
+import io.nyala.coordinator.session.SessionServices;
+import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.access.Role;
 import io.nyala.parser.ast.Statement;
 import java.util.Map;

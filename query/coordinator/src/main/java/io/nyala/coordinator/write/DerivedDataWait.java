@@ -1,7 +1,8 @@
-package io.nyala.coordinator.session;
+package io.nyala.coordinator.write;
 
 import io.nyala.common.NyalaException;
 import io.nyala.coordinator.client.Notice;
+import io.nyala.coordinator.session.Session;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
