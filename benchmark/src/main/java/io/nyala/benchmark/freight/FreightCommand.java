@@ -62,7 +62,7 @@ public final class FreightCommand {
                 cluster.close();
             }
         }
-        return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of());
+        return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of()).getExitStatus();
     }
 
     @Command(name = "generate", description = "Writes the files of one worker into its import directory")
@@ -103,7 +103,8 @@ public final class FreightCommand {
         RunRecord run =
                 new WorkloadDriver(dataOptions.createData(), Files.readAllLines(urlsFile), traffic).runWorkload();
         if (recordFile == null) {
-            return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of());
+            return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of())
+                    .getExitStatus();
         }
         run.writeFile(recordFile);
         System.out.println("Answers are not checked yet.");
@@ -133,6 +134,7 @@ public final class FreightCommand {
                     @Nullable
                     Set<Integer> faultedIndexes) {
         RunRecord run = RunRecord.readFile(recordFile).selectShard(shardIndex, shardCount);
-        return RunEvaluation.evaluateRun(run, checkedShare, Objects.requireNonNullElse(faultedIndexes, Set.of()));
+        return RunEvaluation.evaluateRun(run, checkedShare, Objects.requireNonNullElse(faultedIndexes, Set.of()))
+                .getExitStatus();
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.benchmark.freight.data;
 
+import io.nyala.benchmark.freight.data.FreightConfiguration.Extent;
 import picocli.CommandLine.Option;
 
 /** The options that identify a freight data set. Every step of one benchmark needs the same values. */
@@ -24,16 +25,22 @@ public final class DataOptions {
             description = "Generates no day that only tracking lookups scan, which halves the data")
     boolean skipsOldDays;
 
-    public FreightData createData() {
-        return new FreightData(
-                seed, scale > 0 ? scale : configuration.getScale(), configuration.hasAllTables(), 1, getFirstDay());
+    public DataOptions() {}
+
+    public DataOptions(FreightConfiguration defaultConfiguration) {
+        configuration = defaultConfiguration;
     }
 
-    /** Returns the part of the fleet's hot tables that getWorkerCount of its workers hold. */
-    public FreightData createSlice() {
-        double share = (double) getWorkerCount() / FreightConfiguration.FLEET.getWorkerCount();
+    public FreightData createData() {
+        double share = configuration.extent == Extent.FLEET_SHARE
+                ? (double) getWorkerCount() / FreightConfiguration.FLEET.workerCount
+                : 1;
         return new FreightData(
-                seed, share * (scale > 0 ? scale : FreightConfiguration.FLEET.getScale()), false, share, getFirstDay());
+                seed,
+                share * (scale > 0 ? scale : configuration.scale),
+                configuration.extent == Extent.ALL_TABLES,
+                share,
+                getFirstDay());
     }
 
     private int getFirstDay() {
@@ -41,6 +48,6 @@ public final class DataOptions {
     }
 
     public int getWorkerCount() {
-        return workerCount > 0 ? workerCount : configuration.getWorkerCount();
+        return workerCount > 0 ? workerCount : configuration.workerCount;
     }
 }

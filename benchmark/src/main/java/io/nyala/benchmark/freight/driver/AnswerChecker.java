@@ -10,6 +10,8 @@ import java.security.NoSuchAlgorithmException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -44,12 +46,18 @@ public final class AnswerChecker {
         // The cost of an answer varies 100,000-fold, so the fixed ranges of a parallel stream leave most threads idle.
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-            List<CompletableFuture<QueryOutcome>> outcomes = run.queries().stream()
-                    .map(query -> CompletableFuture.supplyAsync(
-                            () -> isSampled(query, share) ? checkAnswer(query) : query, executor))
-                    .toList();
-            return run.withQueries(
-                    outcomes.stream().map(CompletableFuture::join).toList());
+            // The expensive classes go first, so that none of their answers is left to one thread at the end.
+            IdentityHashMap<QueryOutcome, CompletableFuture<QueryOutcome>> outcomes = new IdentityHashMap<>();
+            run.queries().stream()
+                    .filter(query -> isSampled(query, share))
+                    .sorted(Comparator.comparingDouble(
+                            query -> query.queryClass().getShare()))
+                    .forEach(query ->
+                            outcomes.put(query, CompletableFuture.supplyAsync(() -> checkAnswer(query), executor)));
+            return run.withQueries(run.queries().stream()
+                    .map(query ->
+                            outcomes.containsKey(query) ? outcomes.get(query).join() : query)
+                    .toList());
         }
     }
 

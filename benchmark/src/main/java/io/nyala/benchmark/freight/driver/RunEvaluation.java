@@ -5,28 +5,34 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 
-/** Checks the answers of a run, and prints its report. */
-public final class RunEvaluation {
-    private RunEvaluation() {}
-
+/**
+ * The result of checking the answers of a run.
+ *
+ * @param report omits the sessions on faulted workers and the greedy role
+ */
+public record RunEvaluation(RunReport report, long checkedCount, long wrongCount) {
     /**
-     * Returns the exit status, which is 1 if an answer is wrong, or if a write or a query on a session without a fault failed.
+     * Checks the answers and prints the reports.
      *
      * @param faultedIndexes workers that count as faulted throughout the run
      */
-    public static int evaluateRun(RunRecord run, double checkedShare, Set<Integer> faultedIndexes) {
+    public static RunEvaluation evaluateRun(RunRecord run, double checkedShare, Set<Integer> faultedIndexes) {
         RunRecord checkedRun = new AnswerChecker(run).checkSample(checkedShare);
-        RunReport report = printReports(checkedRun, faultedIndexes);
         List<QueryOutcome> answers =
                 run.selectQueries(query -> query.error() == null).queries();
-        long wrongCount = new RunReport(checkedRun).countWrongAnswers();
-        System.out.printf(
-                "checked %d of %d answers: %d wrong%n",
+        RunEvaluation evaluation = new RunEvaluation(
+                printReports(checkedRun, faultedIndexes),
                 answers.stream()
                         .filter(query -> AnswerChecker.isSampled(query, checkedShare))
                         .count(),
-                answers.size(),
-                wrongCount);
+                new RunReport(checkedRun).countWrongAnswers());
+        System.out.printf(
+                "checked %d of %d answers: %d wrong%n", evaluation.checkedCount, answers.size(), evaluation.wrongCount);
+        return evaluation;
+    }
+
+    /** Returns 1 if an answer is wrong, or if a write or a query on a session without a fault failed. */
+    public int getExitStatus() {
         return wrongCount > 0 || report.hasFailures() ? 1 : 0;
     }
 

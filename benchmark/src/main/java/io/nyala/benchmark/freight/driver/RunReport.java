@@ -33,6 +33,10 @@ public final class RunReport {
         return listErrors().findAny().isPresent();
     }
 
+    public RunSummary summarizeRun() {
+        return new RunSummary(run);
+    }
+
     public double getP99Millis() {
         return getPercentile(getLatencies(measured), 0.99);
     }
@@ -214,7 +218,7 @@ public final class RunReport {
         }
     }
 
-    private static double[] getLatencies(List<QueryOutcome> queries) {
+    static double[] getLatencies(List<QueryOutcome> queries) {
         return queries.stream()
                 .mapToDouble(query -> query.error() == null ? query.latencyMillis() : Double.POSITIVE_INFINITY)
                 .sorted()

@@ -37,6 +37,11 @@ public final class TrafficOptions {
     @Option(names = "--reads-only", description = "Sends no loads or ALTERs")
     public boolean isReadOnly;
 
+    @Option(
+            names = "--writes-as-analysts",
+            description = "The writers log in as the analysts do, not as the role loader")
+    public boolean writesAsAnalysts;
+
     @Option(names = "--set", description = "A session setting, as name=value")
     public List<String> settings = new ArrayList<>();
 
@@ -104,6 +109,7 @@ public final class TrafficOptions {
         options.durationSeconds = newDurationSeconds;
         options.warmupSeconds = 0;
         options.isReadOnly = isReadOnly;
+        options.writesAsAnalysts = writesAsAnalysts;
         options.sessionCount = sessionCount;
         options.seed = seed;
         options.settings = new ArrayList<>(settings);

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -59,7 +58,8 @@ public final class WorkloadDriver {
     private final SessionPool sessions;
     private final SessionPool trackingSessions;
     private final SessionPool greedySessions;
-    private final String greedyPassword = UUID.randomUUID().toString();
+    private final LoginRole greedyRole;
+    private final LoginRole writerRole;
     private final int upsertPeriod;
     private final List<String> workerUrls;
     private final long runId = System.currentTimeMillis();
@@ -78,23 +78,26 @@ public final class WorkloadDriver {
         this.options = options;
         this.sessions = new SessionPool(target, options.sessionCount, options.settings);
         this.trackingSessions = new SessionPool(target, (int) Math.ceil(options.trackingRate), options.settings);
-        // Shares follow the role that has logged in, whatever SET ROLE says.
+        this.greedyRole = new LoginRole(GREEDY_ROLE, writeUrls);
+        this.writerRole = new LoginRole(WriteTraffic.ROLE_NAME, writeUrls);
+        List<String> greedyUrls = greedyRole.listUrls();
         this.greedySessions = new SessionPool(
-                sessionIndex -> openConnection(writeUrls
-                        .get(sessionIndex % writeUrls.size())
-                        .replaceFirst("//[^@]*@", "//" + GREEDY_ROLE + ":" + greedyPassword + "@")),
+                sessionIndex -> openConnection(greedyUrls.get(sessionIndex % greedyUrls.size())),
                 (int) Math.ceil(options.sessionCount * options.greedyRate / options.rate),
                 options.settings);
         this.upsertPeriod = ShipmentUpserts.computePeriod(data, options.upsertRate * data.sliceShare);
         this.workerUrls = writeUrls;
-        this.writes = new WriteTraffic(data, writeUrls);
+        this.writes = new WriteTraffic(data, options.writesAsAnalysts ? writeUrls : writerRole.listUrls());
     }
 
     public RunRecord runWorkload(RunObserver... observers)
             throws SQLException, InterruptedException, ExecutionException {
-        writes.resetTables();
+        resetTables(data, workerUrls);
+        if (!options.isReadOnly && !options.writesAsAnalysts) {
+            writerRole.prepareRole(WriteTraffic.formatOwnerChanges());
+        }
         if (options.greedyRate > 0) {
-            createGreedyRole();
+            greedyRole.prepareRole("GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + GREEDY_ROLE);
         }
         for (SessionPool pool : List.of(sessions, trackingSessions, greedySessions)) {
             pool.openSessions(options.seed);
@@ -193,19 +196,6 @@ public final class WorkloadDriver {
         }
         try (Connection connection = WriterSession.connectToAnyWorker(workerUrls)) {
             return QueryBreakdown.readBreakdowns(connection, runId);
-        }
-    }
-
-    private void createGreedyRole() throws SQLException {
-        try (Connection connection = target.openSession(0);
-                Statement statement = connection.createStatement()) {
-            if (AnswerChecker.readRows(statement.executeQuery(
-                            "SELECT 1 FROM pg_roles WHERE rolname = '%s'".formatted(GREEDY_ROLE)))
-                    .isEmpty()) {
-                statement.execute(
-                        "CREATE ROLE %s; GRANT SELECT ON ALL TABLES IN SCHEMA public TO %1$s".formatted(GREEDY_ROLE));
-            }
-            statement.execute("ALTER ROLE %s LOGIN PASSWORD '%s'".formatted(GREEDY_ROLE, greedyPassword));
         }
     }
 

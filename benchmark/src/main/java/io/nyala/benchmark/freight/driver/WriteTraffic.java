@@ -19,9 +19,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The loaders and engineers: two new partitions a second, and every 5 s an INSERT ... SELECT and an ALTER. */
 final class WriteTraffic {
+    static final String ROLE_NAME = "loader";
     private static final Duration LOAD_INTERVAL = Duration.ofMillis(500);
     private static final Duration CHANGE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration UPSERT_INTERVAL = Duration.ofSeconds(1);
@@ -43,6 +46,13 @@ final class WriteTraffic {
     WriteTraffic(FreightData data, List<String> urls) {
         this.data = data;
         this.urls = urls;
+    }
+
+    /** Only a table's owner may alter it. */
+    static String formatOwnerChanges() {
+        return Stream.of("shipments", "shipment_events", "sensor_readings")
+                .map(table -> "ALTER TABLE %s OWNER TO %s".formatted(table, ROLE_NAME))
+                .collect(Collectors.joining("; "));
     }
 
     /** Undoes the writes of an earlier run. */

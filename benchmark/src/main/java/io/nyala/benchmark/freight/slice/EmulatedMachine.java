@@ -1,5 +1,6 @@
 package io.nyala.benchmark.freight.slice;
 
+import com.google.common.base.Joiner;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,7 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 
-/** One worker's processor, and the settings and counters that it shares with the preloaded library machine.c. */
+/** One worker's processors, and the settings and counters that it shares with the preloaded library machine.c. */
 final class EmulatedMachine {
     /** In the order of the struct in machine.c. */
     enum Field {
@@ -23,16 +24,17 @@ final class EmulatedMachine {
         BYTE_COUNT
     }
 
-    /** What bin/nyala chooses on a machine of the fleet. */
-    static final String JAVA_OPTIONS = "-XX:MaxRAM=4g -XX:+UseParallelGC";
+    private static final int MEMORY_GIB_PER_PROCESSOR = 4;
+    /** bin/nyala chooses the collector by the physical memory, with this threshold. */
+    private static final int MAX_PARALLEL_COLLECTOR_GIB = 8;
 
-    private final int processorId;
+    final List<Integer> processorIds;
     private final Path library;
     private final Path fieldFile;
     private final ByteBuffer fields;
 
-    EmulatedMachine(int processorId, Path library, Path fieldFile) throws IOException {
-        this.processorId = processorId;
+    EmulatedMachine(List<Integer> processorIds, Path library, Path fieldFile) throws IOException {
+        this.processorIds = processorIds;
         this.library = library;
         this.fieldFile = Files.write(fieldFile, new byte[Field.values().length * Long.BYTES]);
         try (FileChannel channel = FileChannel.open(fieldFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
@@ -57,14 +59,22 @@ final class EmulatedMachine {
         return library;
     }
 
+    /** Returns the options that give a JVM the heap and the collector that it has on a machine of this size. */
+    String formatJavaOptions() {
+        int memoryGib = MEMORY_GIB_PER_PROCESSOR * processorIds.size();
+        return "-XX:MaxRAM=%dg -XX:+Use%sGC"
+                .formatted(memoryGib, memoryGib <= MAX_PARALLEL_COLLECTOR_GIB ? "Parallel" : "G1");
+    }
+
     void configureProcess(ProcessBuilder builder) {
-        builder.command().addAll(0, List.of("taskset", "--cpu-list", Integer.toString(processorId)));
+        builder.command()
+                .addAll(0, List.of("taskset", "--cpu-list", Joiner.on(',').join(processorIds)));
         builder.environment().put("LD_PRELOAD", library.toString());
         builder.environment().put("NYALA_MACHINE_FILE", fieldFile.toString());
     }
 
-    /** Returns the ticks that the processor has spent in each state, in the order of /proc/stat. */
-    long[] readProcessorTicks() throws IOException {
+    /** Returns the ticks that a processor has spent in each state, in the order of /proc/stat. */
+    static long[] readProcessorTicks(int processorId) throws IOException {
         return Files.readAllLines(Path.of("/proc/stat")).stream()
                 .filter(line -> line.startsWith("cpu" + processorId + " "))
                 .flatMap(line -> Arrays.stream(line.split(" ", -1)).skip(1))

@@ -24,6 +24,7 @@ final class ProcessorAccount implements RunObserver {
     private final long[] ticksByState = new long[STATE_NAMES.size()];
     private final Map<String, ThreadTime> timesByName = new HashMap<>();
     private double workerSeconds;
+    private double processorSeconds;
     private long messageCount;
     private long byteCount;
 
@@ -53,6 +54,8 @@ final class ProcessorAccount implements RunObserver {
         messageCount += sumField(Field.MESSAGE_COUNT);
         byteCount += sumField(Field.BYTE_COUNT);
         workerSeconds = cluster.workers.size() * (double) (System.nanoTime() - timeline.measuredNanos()) / 1e9;
+        processorSeconds =
+                workerSeconds * cluster.machines.getFirst().processorIds.size();
         return List.of();
     }
 
@@ -60,22 +63,41 @@ final class ProcessorAccount implements RunObserver {
     void printAccount() {
         System.out.println(timesByName.values().stream()
                 .sorted(Comparator.comparingLong(ThreadTime::getTicks).reversed())
-                .filter(time -> time.getTicks() / workerSeconds >= 0.1)
+                .filter(time -> time.getTicks() / processorSeconds >= 0.1)
                 .map(time -> "%s %.1f (%.1f)"
-                        .formatted(time.name(), time.getTicks() / workerSeconds, time.systemTicks() / workerSeconds))
-                .collect(Collectors.joining(", ", "% of a worker's processor (in the kernel): ", "")));
+                        .formatted(
+                                time.name(), time.getTicks() / processorSeconds, time.systemTicks() / processorSeconds))
+                .collect(Collectors.joining(", ", "% of a worker's processors (in the kernel): ", "")));
         System.out.println(IntStream.range(0, ticksByState.length)
-                .mapToObj(index -> "%s %.1f".formatted(STATE_NAMES.get(index), ticksByState[index] / workerSeconds))
-                .collect(Collectors.joining(", ", "% of a worker's processor by state: ", "")));
+                .mapToObj(index -> "%s %.1f".formatted(STATE_NAMES.get(index), ticksByState[index] / processorSeconds))
+                .collect(Collectors.joining(", ", "% of a worker's processors by state: ", "")));
         System.out.printf(
                 "per worker and second: %.0f socket calls, %.2f MB sent or received%n",
                 messageCount / workerSeconds, byteCount / workerSeconds / 1e6);
     }
 
+    /** Returns the processor time of the workers' JVMs per query, and the part of it that the JIT compilers used. */
+    String formatSummary(long queryCount) {
+        long compilerTicks = timesByName.values().stream()
+                .filter(time -> time.name().contains("Compiler"))
+                .mapToLong(ThreadTime::getTicks)
+                .sum();
+        long processTicks = timesByName
+                .getOrDefault(ThreadTime.PROCESS_NAME, new ThreadTime("", 0, 0))
+                .getTicks();
+        return "JVM cpu ms/query %.2f (JIT %.2f), idle %.0f%%"
+                .formatted(
+                        10.0 * processTicks / queryCount,
+                        10.0 * compilerTicks / queryCount,
+                        ticksByState[STATE_NAMES.indexOf("idle")] / processorSeconds);
+    }
+
     private void addStateTicks(int sign) throws IOException {
         for (EmulatedMachine machine : cluster.machines) {
-            long[] ticks = machine.readProcessorTicks();
-            Arrays.setAll(ticksByState, index -> ticksByState[index] + sign * ticks[index]);
+            for (int processorId : machine.processorIds) {
+                long[] ticks = EmulatedMachine.readProcessorTicks(processorId);
+                Arrays.setAll(ticksByState, index -> ticksByState[index] + sign * ticks[index]);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.benchmark.freight.slice;
 
+import com.google.common.base.Joiner;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.cli.cluster.ClusterLauncher;
 import io.nyala.cli.cluster.NodeSpec;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,27 +25,41 @@ final class SliceCluster {
     final ClusterLauncher launcher;
     final List<NodeSpec> workers;
     final List<EmulatedMachine> machines = new ArrayList<>();
-    private final String spareProcessorIds;
+    private final List<Integer> allowedProcessorIds = listAllowedProcessors();
+    private final List<Integer> spareProcessorIds;
 
-    /** Gives each worker one of the processors of this process. The services and this process keep the others, if any. */
-    SliceCluster(Path root) throws IOException, InterruptedException {
+    /** Gives each worker coreCount of the processors of this process. The services and this process keep the others, if any. */
+    SliceCluster(Path root, int coreCount) throws IOException, InterruptedException {
         directory = new ClusterDirectory(root.toRealPath());
         launcher = new ClusterLauncher(directory);
         workers = directory.readSpec().getNodes(NodeRole.WORKER);
-        List<Integer> processorIds = listAllowedProcessors();
+        if (workers.size() * coreCount > allowedProcessorIds.size()) {
+            System.out.printf(
+                    "Warning: %d workers with %d cores each share %d processors%n",
+                    workers.size(), coreCount, allowedProcessorIds.size());
+        }
         Path library = EmulatedMachine.compileLibrary(directory.getRoot());
         for (NodeSpec worker : workers) {
             machines.add(new EmulatedMachine(
-                    processorIds.get(machines.size() % processorIds.size()),
+                    IntStream.range(machines.size() * coreCount, (machines.size() + 1) * coreCount)
+                            .mapToObj(index -> allowedProcessorIds.get(index % allowedProcessorIds.size()))
+                            .distinct()
+                            .toList(),
                     library,
                     directory.getRunFile(worker, "machine")));
         }
-        spareProcessorIds =
-                processorIds.stream().skip(workers.size()).map(Object::toString).collect(Collectors.joining(","));
-        runTaskset("-acp", ProcessHandle.current().pid());
+        spareProcessorIds = allowedProcessorIds.stream()
+                .skip((long) workers.size() * coreCount)
+                .toList();
+        runTaskset("-acp", spareProcessorIds, ProcessHandle.current().pid());
         for (ProcessHandle service : launcher.findProcesses(listServices())) {
-            runTaskset("-acp", service.pid());
+            runTaskset("-acp", spareProcessorIds, service.pid());
         }
+    }
+
+    /** Lets this process use the workers' processors again. */
+    void unpinDriver() throws IOException, InterruptedException {
+        runTaskset("-acp", allowedProcessorIds, ProcessHandle.current().pid());
     }
 
     void moveCompilerThreads() throws IOException, InterruptedException {
@@ -53,7 +67,7 @@ final class SliceCluster {
             for (Map.Entry<Path, ThreadTime> thread :
                     ThreadTime.readTimes(worker).entrySet()) {
                 if (thread.getValue().name().contains("Compiler")) {
-                    runTaskset("-cp", thread.getKey().getFileName());
+                    runTaskset("-cp", spareProcessorIds, thread.getKey().getFileName());
                 }
             }
         }
@@ -77,8 +91,9 @@ final class SliceCluster {
             // The launcher recognizes a node by this path, but sees only the first 4 KiB of a command line.
             String javaOptions = "-Dnyala.configFile=" + configFile;
             if (node.role() == NodeRole.WORKER) {
-                machines.get(workers.indexOf(node)).configureProcess(builder);
-                javaOptions += " " + EmulatedMachine.JAVA_OPTIONS;
+                EmulatedMachine machine = machines.get(workers.indexOf(node));
+                machine.configureProcess(builder);
+                javaOptions += " " + machine.formatJavaOptions();
             }
             builder.environment().merge("NYALA_JAVA_OPTS", javaOptions, (inherited, own) -> own + " " + inherited);
             Files.writeString(
@@ -90,9 +105,10 @@ final class SliceCluster {
         }
     }
 
-    private void runTaskset(String flags, Object id) throws IOException, InterruptedException {
-        if (!spareProcessorIds.isEmpty()) {
-            new ProcessBuilder("taskset", flags, spareProcessorIds, id.toString())
+    private static void runTaskset(String flags, List<Integer> processorIds, Object id)
+            throws IOException, InterruptedException {
+        if (!processorIds.isEmpty()) {
+            new ProcessBuilder("taskset", flags, Joiner.on(',').join(processorIds), id.toString())
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .start()
                     .waitFor();

@@ -2,11 +2,13 @@ package io.nyala.benchmark.freight.slice;
 
 import io.nyala.benchmark.cluster.BenchmarkCluster;
 import io.nyala.benchmark.freight.data.DataOptions;
+import io.nyala.benchmark.freight.data.FreightConfiguration;
 import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.FreightLoader;
 import io.nyala.benchmark.freight.driver.RunEvaluation;
 import io.nyala.benchmark.freight.driver.RunObserver;
 import io.nyala.benchmark.freight.driver.RunRecord;
+import io.nyala.benchmark.freight.driver.RunSummary;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.slice.EmulatedMachine.Field;
@@ -30,14 +32,14 @@ import picocli.CommandLine.Option;
 @Command(
         name = "slice",
         description = {
-            "Runs --workers of the fleet's 250 workers on this machine, with their share of the rows at --scale, default 1.",
-            "Each has one processor, and the fleet's JVM options and network cost. Rates are those of the whole fleet. Needs Linux and gcc."
+            "Runs --workers of the fleet's 250 workers on this machine, with their share of the rows at --scale, default 10.",
+            "Each has --cores processors, and the fleet's JVM options and network cost. Rates are those of the whole fleet. Needs Linux and gcc."
         })
 public final class SliceCommand implements Callable<Integer> {
     private record StageResult(RunRecord run, ProcessorAccount account, List<QueryProfile> profiles) {}
 
     @Mixin
-    private DataOptions dataOptions = new DataOptions();
+    private DataOptions dataOptions = new DataOptions(FreightConfiguration.SLICE);
 
     @Mixin
     private TrafficOptions traffic = new TrafficOptions();
@@ -47,6 +49,12 @@ public final class SliceCommand implements Callable<Integer> {
 
     @Option(names = "--dir", required = true, description = "Holds the cluster and its data")
     private Path directory = Path.of("");
+
+    @Option(names = "--cores", description = "The processors of each worker; default ${DEFAULT-VALUE}")
+    private int coreCount = 4;
+
+    @Option(names = "--allow-failures", description = "For overloads: only a wrong answer makes the exit status 1")
+    private boolean allowsFailures;
 
     @Option(names = "--nyala", description = "The bin/nyala of the build to measure; default this one")
     private @Nullable Path otherCommand;
@@ -83,7 +91,7 @@ public final class SliceCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        FreightData data = dataOptions.createSlice();
+        FreightData data = dataOptions.createData();
         Path nyalaCommand = otherCommand == null ? BenchmarkCluster.getOwnCommand() : otherCommand;
         List<String> arguments =
                 Stream.concat(Stream.of("--tls"), clusterArguments.stream()).toList();
@@ -100,7 +108,7 @@ public final class SliceCommand implements Callable<Integer> {
             if (setupFile != null) {
                 runSetup(urls.getFirst(), Files.readString(setupFile));
             }
-            SliceCluster cluster = new SliceCluster(directory.resolve("cluster"));
+            SliceCluster cluster = new SliceCluster(directory.resolve("cluster"), coreCount);
             cluster.launcher.stopNodes(cluster.workers);
             cluster.startNodes(nyalaCommand, cluster.workers);
             cluster.launcher.awaitCluster(cluster.directory.readSpec(), Map.of());
@@ -121,14 +129,38 @@ public final class SliceCommand implements Callable<Integer> {
                 results.add(new StageResult(
                         run, account, reportsPhases ? ProfileReader.readProfiles(cluster, run) : List.of()));
             }
+            cluster.unpinDriver();
         }
-        int exitStatus = 0;
+        return reportResults(results);
+    }
+
+    /** Prints the full report of each stage and then a summary of all, and returns the exit status. */
+    private int reportResults(List<StageResult> results) {
+        List<RunEvaluation> evaluations = new ArrayList<>();
+        StringBuilder summaries = new StringBuilder();
+        double heldRate = 0;
         for (StageResult result : results) {
-            exitStatus |= RunEvaluation.evaluateRun(result.run(), traffic.checkedShare, Set.of());
+            evaluations.add(RunEvaluation.evaluateRun(result.run(), traffic.checkedShare, Set.of()));
             result.account().printAccount();
             new PhaseReport(System.out).printReport(result.profiles());
+            RunSummary summary = evaluations.getLast().report().summarizeRun();
+            summaries.append("%s, %s%n%s%n"
+                    .formatted(
+                            summary.formatTotals(),
+                            result.account().formatSummary(summary.countAnswers()),
+                            summary.formatClasses()));
+            heldRate = Math.max(heldRate, summary.getHeldRate());
         }
-        return exitStatus;
+        long wrongCount =
+                evaluations.stream().mapToLong(RunEvaluation::wrongCount).sum();
+        System.out.printf(
+                "%n%shighest held rate %.0f; checked %d answers: %d wrong%n",
+                summaries,
+                heldRate,
+                evaluations.stream().mapToLong(RunEvaluation::checkedCount).sum(),
+                wrongCount);
+        boolean hasFailures = evaluations.stream().anyMatch(evaluation -> evaluation.getExitStatus() != 0);
+        return wrongCount > 0 || (hasFailures && !allowsFailures) ? 1 : 0;
     }
 
     private static void runSetup(String url, String sql) throws SQLException {

@@ -15,7 +15,8 @@ import java.util.Optional;
  * @param name the thread's name without its number
  */
 record ThreadTime(String name, long userTicks, long systemTicks) {
-    private static final String PROCESS_NAME = "whole process";
+    static final String PROCESS_NAME = "whole process";
+
     /** The index of utime in /proc/PID/stat, counted from the field after the name. stime follows it. */
     private static final int USER_TICKS_INDEX = 11;
 

@@ -13,14 +13,15 @@ class FreightBenchmarkTest extends BenchmarkTestBase {
     void sliceRunsTheLiveMixThroughEveryFault() throws Exception {
         // Queries may fail, since the faults together can make every replica of a file unavailable.
         String output = runBenchmark(
-                "freight slice --dir . --workers 4 --scale 0.01 --skip-old-days --live --rate 10 --sessions 8 --tracking-rate 4"
+                "freight slice --dir . --workers 4 --cores 1 --scale 0.01 --skip-old-days --live --rate 10 --sessions 8 --tracking-rate 4"
                         + " --greedy-rate 5 --warmup-seconds 5 --seconds 3 --seed 1 --faults worker_loss,packet_loss,slow_disk,slow_processor --cluster-argument=--catalog-replicas=1"
                         + getClusterArguments(),
                 List.of(0, 1));
         assertThat(output)
                 .contains("worker-1 was down", "The greedy role:", "\ntracking ", "\nappend ", "\nupsert ")
                 .containsPattern("checked ([1-9]\\d*) of \\1 answers: 0 wrong")
-                .containsPattern("second: [1-9]\\d* socket calls");
+                .containsPattern("second: [1-9]\\d* socket calls")
+                .containsPattern("\nrate 10: .* JVM cpu ms/query [1-9]");
     }
 
     @Test
