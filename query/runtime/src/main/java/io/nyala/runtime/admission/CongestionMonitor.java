@@ -221,7 +221,7 @@ public final class CongestionMonitor {
      * would hold a session that other queries could use. See journal/shedding-by-cost.md.
      *
      * @param workers the coordinator, and then the other participants
-     * @param costNanos the estimated time of the query, summed over its workers
+     * @param costNanos the estimated processor time of the query, summed over its workers
      */
     public synchronized void checkRead(
             ShareOwner owner, List<WorkerInfo> workers, double costNanos, RandomGenerator random) {

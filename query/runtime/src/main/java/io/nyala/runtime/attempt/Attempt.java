@@ -39,8 +39,8 @@ final class Attempt {
     /** A node that has answered no probe for this long may be silent. It is well below the transport's silence timeout. */
     private static final long MAX_ANSWER_AGE_NANOS = 3_000_000_000L;
 
-    /** With less work than this on each node, an attempt overtakes the heavy queries that raise the loads. */
-    private static final double CHEAP_WORK_NANOS = 15e6;
+    /** With less processor time than this on each node, an attempt overtakes the heavy queries that raise the loads. */
+    private static final double CHEAP_CPU_NANOS = 15e6;
 
     private static final double MAX_CHEAP_TAIL_FACTOR = 2;
 
@@ -116,7 +116,7 @@ final class Attempt {
                         .toList(),
                 startNanos);
         this.backups = new BackupScans(runtime, environment, request, schedule, encoder, collector);
-        boolean isCheap = schedule.participants().stream().allMatch(node -> node.getWorkNanos() < CHEAP_WORK_NANOS);
+        boolean isCheap = schedule.participants().stream().allMatch(node -> node.getCpuNanos() < CHEAP_CPU_NANOS);
         this.tailFactor = Math.min(runtime.getTailFactor(), isCheap ? MAX_CHEAP_TAIL_FACTOR : Double.MAX_VALUE);
         this.nodes = schedule.participants().stream()
                 .map(participant -> new Node(participant.getWorker()))

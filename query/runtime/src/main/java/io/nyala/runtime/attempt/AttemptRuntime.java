@@ -42,8 +42,8 @@ public final class AttemptRuntime {
     private final DispatchLog dispatchLog = new DispatchLog();
     /** Counts attempts. */
     private final TokenBucket hedgeBudget = new TokenBucket(0.1, 5);
-    /** Counts nanoseconds of estimated work. */
-    private final TokenBucket backupBudget = new TokenBucket(0.15, 500_000_000);
+    /** Counts nanoseconds of estimated processor time. */
+    private final TokenBucket backupBudget;
 
     private final SchedulingHistory history;
     private final Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
@@ -60,6 +60,7 @@ public final class AttemptRuntime {
         this.membership = membership;
         this.host = host;
         this.processorCount = processorCount;
+        this.backupBudget = new TokenBucket(0.15, 500e6 * processorCount);
         this.history = new SchedulingHistory(transport.getControlLoop());
         transport.registerHandler(
                 MessageTypes.REPORT, message -> receiveReport(message.parsePayload(NodeReport.parser())));

@@ -131,7 +131,7 @@ final class BackupScans {
 
     /** Returns what the replaceable fragments of node cost the cluster when workerCount workers share them. */
     static double getCostNanos(Participant node, int workerCount) {
-        return node.getReplaceableWorkNanos() + workerCount * START_NANOS;
+        return node.getReplaceableCpuNanos() + workerCount * START_NANOS;
     }
 
     /**

@@ -7,9 +7,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A worker's share of an attempt. The scheduler fills it in; afterwards it is read only. */
+/**
+ * A worker's share of an attempt. The scheduler fills it in; afterwards it is read only. Work is elapsed time on all the
+ * worker's processors. Compare a threshold for the size or the cost of a query with processor time instead.
+ */
 public final class Participant {
     final WorkerInfo worker;
+    final int processorCount;
     final List<Integer> fragmentIds = new ArrayList<>(2);
     final Map<Integer, List<ScanFile>> filesByScanId = new HashMap<>(4);
     /** For the files that this worker scans without holding a replica, the workers that supply them. */
@@ -29,8 +33,9 @@ public final class Participant {
 
     boolean isUsed;
 
-    Participant(WorkerInfo worker) {
+    Participant(WorkerInfo worker, int processorCount) {
         this.worker = worker;
+        this.processorCount = processorCount;
     }
 
     public WorkerInfo getWorker() {
@@ -61,5 +66,15 @@ public final class Participant {
 
     public double getWorkNanos() {
         return workNanos;
+    }
+
+    /** Returns the estimated processor time of the scans. */
+    public double getCpuNanos() {
+        return workNanos * processorCount;
+    }
+
+    /** Returns the part of getCpuNanos in fragments that backup scans may replace. */
+    public double getReplaceableCpuNanos() {
+        return replaceableWorkNanos * processorCount;
     }
 }

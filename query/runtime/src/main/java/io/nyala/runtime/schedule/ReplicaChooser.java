@@ -61,8 +61,8 @@ final class ReplicaChooser {
 
     private static final int MAX_COPY_COUNT = 12;
     private static final double CACHING_PENALTY = 1.3;
-    /** Sending a file with less work costs its replica more than many scans do. */
-    private static final double MIN_CACHED_WORK_NANOS = 1e6;
+    /** Sending a file whose scan takes less processor time costs its replica more than many scans do. */
+    private static final double MIN_CACHED_CPU_NANOS = 1e6;
 
     private static final long MAX_CACHED_FILE_BYTES = 32 << 20;
 
@@ -299,7 +299,8 @@ final class ReplicaChooser {
      */
     private @Nullable Participant findCachingWorker(
             ScanFile file, double workNanos, double skewNanos, Participant replica, double replicaCost) {
-        if (workNanos < MIN_CACHED_WORK_NANOS || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
+        if ((workNanos + skewNanos) * input.processorCount() < MIN_CACHED_CPU_NANOS
+                || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
             return null;
         }
         List<WorkerInfo> workers = input.view().getWorkers();
@@ -369,7 +370,7 @@ final class ReplicaChooser {
 
     private Participant getCandidate(WorkerInfo worker) {
         return candidatesByName.computeIfAbsent(worker.name(), name -> {
-            Participant candidate = new Participant(worker);
+            Participant candidate = new Participant(worker, input.processorCount());
             candidate.openingNanos = openingNanos + input.history().latencies().getLatencyNanos(name);
             candidate.loadSlowdown = estimateLoadSlowdown(worker);
             candidate.slowdown = candidate.loadSlowdown

@@ -28,10 +28,10 @@ public record Schedule(
     /** The messages of one participant, and the set-up of its fragments. */
     private static final double PARTICIPANT_NANOS = 1e6;
 
-    /** Returns the estimated time of the attempt, summed over its workers. */
+    /** Returns the estimated processor time of the attempt, summed over its workers. */
     public double estimateCostNanos() {
         return participants.stream()
-                .mapToDouble(node -> PARTICIPANT_NANOS + node.workNanos + node.receivingNanos)
+                .mapToDouble(node -> PARTICIPANT_NANOS + node.getCpuNanos() + node.receivingNanos * node.processorCount)
                 .sum();
     }
 

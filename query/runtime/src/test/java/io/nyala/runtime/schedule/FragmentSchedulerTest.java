@@ -50,6 +50,7 @@ class FragmentSchedulerTest {
     private final Map<String, Integer> calibrationMicros = new HashMap<>();
     private long nowNanos;
     private long seed = 1;
+    private int processorCount = 1;
     private final SchedulingHistory history = new SchedulingHistory(() -> nowNanos);
     private final Set<String> restoringNames = new HashSet<>();
 
@@ -226,13 +227,24 @@ class FragmentSchedulerTest {
         assertThat(countFiles(createSchedule(files, 0), "worker-7")).isGreaterThan(75);
     }
 
-    @Test
-    void onlyAPopularFileOnBusyReplicasIsScannedFromACache() {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 32})
+    void theProcessorTimeOfAQueryDoesNotDependOnTheProcessorCount(int workerProcessorCount) {
+        List<DataFile> files = List.of(new DataFile(5, 1, 10_000_000, 0, 40, 0, List.of()));
+        double expectedNanos = createSchedule(files, 0).estimateCostNanos();
+        processorCount = workerProcessorCount;
+        assertThat(createSchedule(files, 0).estimateCostNanos()).isEqualTo(expectedNanos);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 8})
+    void onlyAPopularFileOnBusyReplicasIsScannedFromACache(int workerProcessorCount) {
+        processorCount = workerProcessorCount;
         recordLoads(1, index -> index >= 40 && index < 43 ? 100 : 0);
         List<DataFile> files = List.of(new DataFile(5, 1, 1_000_000, 0, 40, 0, List.of()));
         List<Participant> scanners = Stream.generate(() ->
                         createSchedule(files, 0).nodesByFragmentId().get(2).getFirst())
-                .limit(10)
+                .limit(10L * processorCount)
                 .toList();
         assertThat(scanners.getFirst().readsRemoteFiles()).isFalse();
         assertThat(scanners.getLast().getSourceNames(files.getFirst()))
@@ -242,8 +254,9 @@ class FragmentSchedulerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aFileThatMayReceiveAllRoutedRowsIsScannedFromACache(boolean areSendersClustered) {
+    @CsvSource({"false, 1", "true, 1", "false, 4", "false, 32"})
+    void aFileThatMayReceiveAllRoutedRowsIsScannedFromACache(boolean areSendersClustered, int workerProcessorCount) {
+        processorCount = workerProcessorCount;
         recordLoads(1, index -> index >= 40 && index < 43 ? 300 : 0);
         List<DataFile> files = createFiles(77, 200_000, WORKER_COUNT);
         Map<Long, KeyRange> ranges = files.stream()
@@ -279,7 +292,7 @@ class FragmentSchedulerTest {
 
         assertThat(createSchedule(plan, files).participants()).noneMatch(Participant::readsRemoteFiles);
         assertThat(Stream.generate(() -> createSchedule(plan, files))
-                        .limit(3)
+                        .limit(3L * processorCount)
                         .flatMap(schedule -> schedule.participants().stream())
                         .anyMatch(Participant::readsRemoteFiles))
                 .isEqualTo(!areSendersClustered);
@@ -435,7 +448,7 @@ class FragmentSchedulerTest {
                 (worker, _) -> !restoringNames.contains(worker.name()),
                 exclusions,
                 history,
-                1,
+                processorCount,
                 4_000_000,
                 true,
                 new SplittableRandom(seed),
