@@ -1,28 +1,32 @@
 package io.nyala.execution;
 
-import io.nyala.common.HeapBudget;
+import io.nyala.common.WorkerCapacity;
 import io.nyala.execution.spill.SpillConfig;
 
-/**
- * @param memoryLimitBytes the heap that all queries on this worker may retain together
- * @param queryMemoryLimitBytes the heap that one query may retain on this worker
- */
-public record ExecutionConfig(int threadCount, long memoryLimitBytes, long queryMemoryLimitBytes, SpillConfig spill) {
-    private static final long MAX_BYTES_PER_PROCESSOR = 1536 << 20;
+/** @param queryMemoryLimitBytes the heap that one query may retain on this worker */
+public record ExecutionConfig(WorkerCapacity capacity, long queryMemoryLimitBytes, SpillConfig spill) {
+    /** Creates the configuration of a worker with one disk. */
+    public ExecutionConfig(int threadCount, long memoryLimitBytes, long queryMemoryLimitBytes, SpillConfig spill) {
+        this(new WorkerCapacity(threadCount, memoryLimitBytes, 1), queryMemoryLimitBytes, spill);
+    }
 
     /** Creates a configuration that does not spill. */
     public ExecutionConfig(int threadCount, long memoryLimitBytes, long queryMemoryLimitBytes) {
         this(threadCount, memoryLimitBytes, queryMemoryLimitBytes, SpillConfig.DISABLED);
     }
 
-    /**
-     * One thread per processor. At least half of the heap is left to metadata, caches and the garbage collector. The limit
-     * per processor bounds a full collection, whose pause is proportional to the live objects per collector thread.
-     */
+    /** One thread per processor. At least half of the heap is left to metadata, caches and the garbage collector. */
     public static ExecutionConfig createDefault() {
-        Runtime runtime = Runtime.getRuntime();
-        long memoryLimitBytes = Math.min(
-                HeapBudget.QUERY_POOL.getLimitBytes(), MAX_BYTES_PER_PROCESSOR * runtime.availableProcessors());
-        return new ExecutionConfig(runtime.availableProcessors(), memoryLimitBytes, memoryLimitBytes / 10 * 9);
+        WorkerCapacity capacity = WorkerCapacity.measureProcess(1);
+        return new ExecutionConfig(capacity, capacity.memoryBytes() / 10 * 9, SpillConfig.DISABLED);
+    }
+
+    public int threadCount() {
+        return capacity.processorCount();
+    }
+
+    /** Returns the heap that all queries on this worker may retain together. */
+    public long memoryLimitBytes() {
+        return capacity.memoryBytes();
     }
 }

@@ -2,6 +2,7 @@ package io.nyala.execution;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.common.WorkerCapacity;
 import io.nyala.execution.compile.FragmentAssignment;
 import io.nyala.execution.memory.MemoryPool;
 import io.nyala.execution.scan.TableAccess;
@@ -67,6 +68,10 @@ public final class ExecutionEngine implements AutoCloseable {
         runningQueries.add(query);
         query.startFragments(assignments, tableAccess, evaluationContext);
         return query;
+    }
+
+    public WorkerCapacity getCapacity() {
+        return config.capacity();
     }
 
     public int getThreadCount() {
