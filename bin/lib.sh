@@ -32,6 +32,18 @@ find_jdk() {
   fail "Nyala needs JDK 25. Install it, or set JAVA_HOME to it."
 }
 
+# Prints the value of the JVM's flag $1 for a worker. The JVM knows the memory limit of its cgroup, unlike getconf.
+read_heap_flag() {
+  local option options=() size_options=()
+  read -r -a options <<<"${NYALA_JAVA_OPTS:-}"
+  for option in ${options[@]+"${options[@]}"}; do
+    [[ ! $option =~ ^-(Xmx|XX:(MaxRAM|MaxHeapSize|.UseContainerSupport)) ]] || size_options+=("$option")
+  done
+  "$JAVA_HOME/bin/java" -XX:MaxRAMPercentage=60 ${size_options[@]+"${size_options[@]}"} -XX:+PrintFlagsFinal -version 2>/dev/null |
+    awk -v name="$1" '$2 == name { print $4; found = 1 } END { exit !found }' ||
+    fail "the JVM does not start with the memory options of NYALA_JAVA_OPTS: ${size_options[*]-}"
+}
+
 # Installs the Debian packages among the arguments that are missing.
 install_debian_packages() {
   local package missing=() as_root=()

@@ -13,9 +13,8 @@ public record WorkerCapacity(int processorCount, long memoryBytes, int diskCount
 
     public WorkerCapacity {
         if (processorCount < 1 || memoryBytes < 1 || diskCount < 1) {
-            throw new IllegalArgumentException(
-                    "processorCount %d, memoryBytes %d and diskCount %d must be positive"
-                            .formatted(processorCount, memoryBytes, diskCount));
+            throw new IllegalArgumentException("processorCount %d, memoryBytes %d and diskCount %d must be positive"
+                    .formatted(processorCount, memoryBytes, diskCount));
         }
     }
 

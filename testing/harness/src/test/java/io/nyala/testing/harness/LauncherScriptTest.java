@@ -17,6 +17,8 @@ import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs bin/nyala in the layout of a release, whose only jar refers to the class path of this test. */
 class LauncherScriptTest {
@@ -34,6 +36,45 @@ class LauncherScriptTest {
                 "the translations of the C library, which bin/test installs");
         assertThat(runInGerman(release + "/bin/nyala", "certificate", "create", "--dir", unwritablePath, "localhost"))
                 .contains("Not a directory");
+    }
+
+    /** -XX:MaxRAM stands for the limit that the JVM reads from a cgroup. */
+    @ParameterizedTest
+    @CsvSource({"1024, false", "1536, false", "2048, false", "4096, false", "16384, true"})
+    void theMemoryLimitOfAContainerDecidesHeapAndCollector(long limitMib, boolean usesG1, @TempDir Path release)
+            throws IOException {
+        createRelease(release);
+
+        Map<String, String> flags = readWorkerFlags(release, "-XX:MaxRAM=" + limitMib + "m");
+
+        assertThat(flags).containsEntry("UseG1GC", Boolean.toString(usesG1));
+        assertThat(Long.parseLong(flags.get("MaxHeapSize")) >> 20).isBetween(limitMib * 59 / 100, limitMib * 61 / 100);
+    }
+
+    @Test
+    void aWorkerLoadsNoMachineCodeFromTheAotCache(@TempDir Path release) throws IOException {
+        createRelease(release);
+
+        assertThat(runWorkerHelp(release, "-XX:+PrintCommandLineFlags")).contains("-XX:-AOTAdapterCaching");
+    }
+
+    @Test
+    void anInvalidHeapSizeIsNamed(@TempDir Path release) throws IOException {
+        createRelease(release);
+
+        assertThat(runWorkerHelp(release, "-Xmx4x")).contains("memory options of NYALA_JAVA_OPTS: -Xmx4x");
+    }
+
+    private static Map<String, String> readWorkerFlags(Path release, String javaOptions) throws IOException {
+        return runWorkerHelp(release, javaOptions + " -XX:+PrintFlagsFinal")
+                .lines()
+                .map(line -> line.strip().split(" +", -1))
+                .filter(words -> words.length > 3 && words[2].equals("="))
+                .collect(Collectors.toMap(words -> words[1], words -> words[3]));
+    }
+
+    private static String runWorkerHelp(Path release, String javaOptions) throws IOException {
+        return runCommand(Map.of("NYALA_JAVA_OPTS", javaOptions), release + "/bin/nyala", "worker", "--help");
     }
 
     private static void createRelease(Path release) throws IOException {
@@ -54,9 +95,13 @@ class LauncherScriptTest {
     }
 
     private static String runInGerman(String... command) throws IOException {
+        return runCommand(Map.of("LC_ALL", "C.UTF-8", "LANGUAGE", "de"), command);
+    }
+
+    private static String runCommand(Map<String, String> environment, String... command) throws IOException {
         ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
-        builder.environment()
-                .putAll(Map.of("LC_ALL", "C.UTF-8", "LANGUAGE", "de", "JAVA_HOME", System.getProperty("java.home")));
+        builder.environment().putAll(environment);
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
         return new String(builder.start().getInputStream().readAllBytes(), UTF_8);
     }
 }
