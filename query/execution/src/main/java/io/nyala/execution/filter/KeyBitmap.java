@@ -13,7 +13,14 @@ import org.jspecify.annotations.Nullable;
  * pages of a large range, as the ids in a node's files do.
  */
 public final class KeyBitmap {
+    /** The grant of a join covers this many, in the place of hash slots. */
+    private static final long GRANTED_BITS_PER_ROW = 128;
+
     private static final long MAX_BITS_PER_ROW = 1024;
+    /** A bitmap of up to MAX_CACHED_BITS may be sparser, since its lookups still cost less than hashing. */
+    private static final long MAX_CACHED_BITS_PER_ROW = 8192;
+
+    private static final long MAX_CACHED_BITS = 32 << 20;
     private static final long ALWAYS_ALLOWED_BITS = 256 * 1024;
 
     /** A range with more bits than this for each row is searched for empty pages. */
@@ -53,10 +60,17 @@ public final class KeyBitmap {
         words = new long[size / 64 + 1];
     }
 
-    /** Returns an empty bitmap for the first rowCount values of key, which span range, or null if it would be too large. */
+    /**
+     * Returns an empty bitmap for the first rowCount values of key, which span range, or null if it would be too large.
+     *
+     * @param spareBytes the limit of a bitmap that exceeds the grant of its rows
+     */
     public static @Nullable KeyBitmap allocateBitmap(
-            LongVector key, int rowCount, LongRange range, MemoryReservation reservation) {
-        long maxSize = Math.clamp(rowCount * MAX_BITS_PER_ROW, ALWAYS_ALLOWED_BITS, 1 << 29);
+            LongVector key, int rowCount, LongRange range, long spareBytes, MemoryReservation reservation) {
+        long usefulSize =
+                Math.max(rowCount * MAX_BITS_PER_ROW, Math.min(rowCount * MAX_CACHED_BITS_PER_ROW, MAX_CACHED_BITS));
+        long affordableSize = Math.max(rowCount * GRANTED_BITS_PER_ROW, Math.min(spareBytes, 1 << 29) * Byte.SIZE);
+        long maxSize = Math.clamp(Math.min(usefulSize, affordableSize), ALWAYS_ALLOWED_BITS, 1 << 29);
         if (range.getSize() > Math.clamp(rowCount * MAX_UNPAGED_BITS_PER_ROW, ALWAYS_ALLOWED_BITS, maxSize)) {
             long span = range.maximum() - range.minimum();
             int maxPageCount = Math.max(ALWAYS_ALLOWED_PAGE_COUNT, rowCount / MIN_ROWS_PER_PAGE);

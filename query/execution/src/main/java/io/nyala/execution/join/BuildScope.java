@@ -1,10 +1,14 @@
 package io.nyala.execution.join;
 
+import io.nyala.execution.filter.KeyBitmap;
+import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
+import io.nyala.vector.LongVector;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the structures over the rowCount rows of one build side need in order to be filled in parallel. */
 record BuildScope(int rowCount, PlanNodeContext context, MemoryReservation reservation) {
@@ -38,6 +42,13 @@ record BuildScope(int rowCount, PlanNodeContext context, MemoryReservation reser
             job.accept(index);
         }
         return Pipeline.READY;
+    }
+
+    /** Returns an empty bitmap for the values of key, which span range, or null if it would be too large. */
+    @Nullable
+    KeyBitmap allocateBitmap(LongVector key, LongRange range) {
+        // The other half is for the ranks of a DenseJoinIndex.
+        return KeyBitmap.allocateBitmap(key, rowCount, range, context.getBufferBytes() / 2, reservation);
     }
 
     int[] allocateInts(int length) {

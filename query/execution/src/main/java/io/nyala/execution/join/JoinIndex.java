@@ -40,7 +40,7 @@ abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJo
                 && !hasIncludedNull(key, isExcluded, scope.rowCount())) {
             LongVector includedKey = key.withNulls(isExcluded);
             LongRange range = LongRange.of(includedKey, scope.rowCount());
-            KeyBitmap bitmap = KeyBitmap.allocateBitmap(includedKey, scope.rowCount(), range, scope.reservation());
+            KeyBitmap bitmap = scope.allocateBitmap(includedKey, range);
             if (bitmap != null) {
                 DenseJoinIndex index = new DenseJoinIndex(range, bitmap, scope);
                 return index.addRows(includedKey, scope).thenCompose(_ -> finishIndex(index, scope));

@@ -60,7 +60,7 @@ public final class KeyFilter implements FilterProvider {
         int rowCount = scope.rowCount();
         if (key instanceof LongVector longs) {
             range = LongRange.of(longs, rowCount);
-            KeyBitmap newBitmap = KeyBitmap.allocateBitmap(longs, rowCount, range, scope.reservation());
+            KeyBitmap newBitmap = scope.allocateBitmap(longs, range);
             if (newBitmap != null) {
                 bitmap = newBitmap;
                 return scope.processRows(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -13,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,12 +32,7 @@ class BitmapFilterTest {
                 .toArray();
         LongVector keyVector = new LongVector(keys, null, keys.length);
         LongRange range = LongRange.of(keyVector, keys.length);
-        KeyBitmap bitmap = KeyBitmap.allocateBitmap(
-                keyVector,
-                keys.length,
-                range,
-                new MemoryPool(1 << 24)
-                        .createSharedReservation("bitmap", () -> CompletableFuture.completedFuture(null)));
+        KeyBitmap bitmap = KeyBitmap.allocateBitmap(keyVector, keys.length, range, Long.MAX_VALUE, createReservation());
         bitmap.addValues(keyVector, 0, keys.length, false);
         LongSet keySet = new LongOpenHashSet(keys);
         for (long center : keys) {
@@ -54,6 +51,25 @@ class BitmapFilterTest {
             serialProbes[serialProbes.length / 2] += random.nextInt(2);
             assertSelectsKeys(new BitmapFilter(bitmap, range), keySet, serialProbes);
         }
+    }
+
+    @Test
+    void limitsASparseBitmapToTheSpareBytes() {
+        long[] keys = LongStream.range(0, 1000).map(index -> index * 8000).toArray();
+        LongVector keyVector = new LongVector(keys, null, keys.length);
+        LongRange range = LongRange.of(keyVector, keys.length);
+        MemoryReservation reservation = createReservation();
+
+        assertThat(KeyBitmap.allocateBitmap(keyVector, keys.length, range, 500_000, reservation))
+                .isNull();
+        assertThat(reservation.getBytes()).isZero();
+        assertThat(KeyBitmap.allocateBitmap(keyVector, keys.length, range, 1_000_000, reservation))
+                .isNotNull();
+        assertThat(reservation.getBytes()).isEqualTo(range.getSize() / Byte.SIZE);
+    }
+
+    private static MemoryReservation createReservation() {
+        return new MemoryPool(1 << 24).createSharedReservation("bitmap", () -> CompletableFuture.completedFuture(null));
     }
 
     private static void assertSelectsKeys(BitmapFilter filter, LongSet keySet, long[] probes) {
