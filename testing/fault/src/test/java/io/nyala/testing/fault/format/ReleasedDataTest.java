@@ -3,14 +3,6 @@ package io.nyala.testing.fault.format;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.nyala.catalog.CatalogServer;
-import io.nyala.cli.backup.BackupReader;
-import io.nyala.cli.cluster.ClusterDirectory;
-import io.nyala.cli.cluster.ClusterSpec;
-import io.nyala.cli.cluster.NodeSpec;
-import io.nyala.cli.cluster.Ports;
-import io.nyala.common.FileTrees;
-import io.nyala.common.PortReservation;
 import io.nyala.parquet.write.BatchFileWriter;
 import io.nyala.storage.local.ReplicaDirectory;
 import io.nyala.testing.harness.Await;
@@ -19,8 +11,6 @@ import io.nyala.testing.harness.LocalCluster;
 import io.nyala.vector.Batch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -30,39 +20,18 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens the cluster directories that earlier releases wrote under src/test/shell/create-release-fixture. */
-@Timeout(240)
-class ReleasedDataTest {
-    private static final Path RELEASES = Path.of("src/test/resources/releases");
-    private static final String QUERY_PREFIX = "query: ";
-    private static final int WORKER_COUNT = 3;
-    private static final long HEAP_BYTES = 512 << 20;
-
-    /** Nodes replace metadata that they cannot read by another node's copy, so each copy is also opened alone. */
-    enum MetadataSource {
-        ALL_NODES,
-        WORKERS,
-        CATALOG,
-        BACKUP,
-        /** The backup, restored after the upgraded cluster has served. */
-        BACKUP_AFTER_UPGRADE
-    }
-
+class ReleasedDataTest extends ReleaseFixtureTestBase {
     static Stream<Arguments> listCases() throws IOException {
         try (Stream<Path> archives = Files.list(RELEASES)) {
             return archives.toList().stream()
@@ -133,6 +102,7 @@ class ReleasedDataTest {
                 "adoption/6b86ebf",
                 "adoption/6e1d118",
                 "adoption/41c27de",
+                "adoption/a268d96",
                 "large-adoption/6b86ebf"
             })
     void aLogWithARecoveryFromAWorkerReplaysAsBefore(String archiveName, @TempDir Path root)
@@ -203,73 +173,6 @@ class ReleasedDataTest {
             assertThatThrownBy(() -> cluster.executeSql(0, "SET load_label = 'upsert'; UPDATE totals SET amount = 0"))
                     .hasFieldOrPropertyWithValue("SQLState", "42710");
             checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "b926d8f, WORKERS",
-        "b926d8f, CATALOG",
-        "b926d8f, BACKUP",
-        "41c27de, WORKERS",
-        "41c27de, CATALOG",
-        "41c27de, BACKUP"
-    })
-    void keepsTheObjectsOfFeatureLevel6(String release, MetadataSource source, @TempDir Path root)
-            throws IOException, SQLException {
-        extractArchive(RELEASES.resolveSibling("objects/" + release + ".zip"), root);
-        deleteOtherMetadata(root, source);
-        try (LocalCluster cluster = startOnFreePorts(root);
-                Connection connection = cluster.openConnection(0);
-                Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(1), "kim", "password of kim")) {
-            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
-            assertThat(formatRows(kim, "SELECT DISTINCT lane_id FROM shipments"))
-                    .isEqualTo("3\n");
-            assertThatThrownBy(() -> formatRows(kim, "SELECT code FROM shipments"))
-                    .hasFieldOrPropertyWithValue("SQLState", "42501");
-            assertThatThrownBy(() -> formatRows(connection, "INSERT INTO shipments VALUES (7, 1)"))
-                    .hasFieldOrPropertyWithValue("SQLState", "23505");
-            LocalCluster.executeSql(connection, "INSERT INTO shipments VALUES (101, 1, 1, 'code 101')");
-            assertThat(formatRows(connection, "SELECT id FROM shipments WHERE code = 'code 101'"))
-                    .isEqualTo("101\n");
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"WORKERS", "CATALOG", "BACKUP"})
-    void keepsDependentDefinitionsAndExternalTables(MetadataSource source, @TempDir Path root)
-            throws IOException, SQLException {
-        extractArchive(RELEASES.resolveSibling("definitions/41c27de.zip"), root);
-        deleteOtherMetadata(root, source);
-        String location = "file://" + root.toRealPath().resolve("import");
-        // The archive's dropped table must not expire, and its settings name the directory in which it was written.
-        Map<String, String> settings = Map.of(
-                "deletion-grace-period",
-                "876000h",
-                "external-locations",
-                location,
-                "external-connections-file",
-                Files.createFile(root.resolve("connections")).toString());
-        try (LocalCluster cluster = startOnFreePorts(root, settings);
-                Connection connection = cluster.openConnection(0);
-                Connection kim = DriverManager.getConnection(cluster.getJdbcUrl(0), "kim", "password of kim")) {
-            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
-            assertThat(formatRows(kim, "SELECT id FROM freight.trips ORDER BY 1"))
-                    .isEqualTo("6\n9\n");
-
-            LocalCluster.executeSql(connection, "REFRESH MATERIALIZED VIEW freight.totals");
-            checkAnswers(connection, Files.readString(root.resolve("answers.txt")));
-
-            LocalCluster.executeSql(
-                    connection, "ALTER EXTERNAL TABLE readings SET LOCATION '" + location + "/worker-1/readings'");
-            assertThat(formatRows(connection, "SELECT sum(sensor) FROM readings"))
-                    .isEqualTo("6\n");
-
-            // A backup holds no dropped table.
-            if (source != MetadataSource.BACKUP) {
-                LocalCluster.executeSql(connection, "UNDROP TABLE dropped");
-                assertThat(formatRows(kim, "SELECT id FROM dropped ORDER BY 1")).isEqualTo("2\n4\n");
-            }
         }
     }
 
@@ -426,65 +329,5 @@ class ReleasedDataTest {
         cluster.executeSql(1, importNew);
         assertThat(cluster.executeSql(2, "SELECT count(*) FROM readings GROUP BY day ORDER BY day"))
                 .containsExactly(List.of("3"), List.of("1"));
-    }
-
-    /** Each query in answers is followed by its rows. */
-    private static void checkAnswers(Connection connection, String answers) throws SQLException {
-        List<String> sections =
-                Arrays.stream(answers.split("(?m)^" + QUERY_PREFIX)).skip(1).toList();
-        assertThat(sections).isNotEmpty();
-        for (String section : sections) {
-            String[] queryAndRows = section.split("\n", 2);
-            assertThat(formatRows(connection, queryAndRows[0]))
-                    .as(queryAndRows[0])
-                    .isEqualTo(queryAndRows[1]);
-        }
-    }
-
-    private static String formatRows(Connection connection, String query) throws SQLException {
-        return LocalCluster.executeSql(connection, query).stream()
-                .map(row -> row.stream().map(Objects::toString).collect(Collectors.joining("|", "", "\n")))
-                .collect(Collectors.joining());
-    }
-
-    private static void extractArchive(Path archive, Path root) throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(archive);
-                Stream<Path> entries = Files.walk(zip.getPath(""))) {
-            for (Path entry : entries.skip(1).toList()) {
-                Files.copy(entry, root.resolve(entry.toString()));
-            }
-        }
-    }
-
-    private static void deleteOtherMetadata(Path root, MetadataSource source) throws IOException {
-        Path catalogDirectory = root.resolve("data/catalog-1").resolve(CatalogServer.DIRECTORY_NAME);
-        if (source == MetadataSource.WORKERS || source == MetadataSource.BACKUP) {
-            FileTrees.deleteTree(catalogDirectory);
-        }
-        if (source == MetadataSource.CATALOG || source == MetadataSource.BACKUP) {
-            for (int number = 1; number <= WORKER_COUNT; number++) {
-                FileTrees.deleteTree(root.resolve("data/worker-" + number + "/metadata"));
-            }
-        }
-        if (source == MetadataSource.BACKUP) {
-            BackupReader.openBackup(root.resolve("catalog.backup"), null).seedCatalog(catalogDirectory.getParent());
-        }
-    }
-
-    private static LocalCluster startOnFreePorts(Path root) throws IOException {
-        return startOnFreePorts(root, Map.of());
-    }
-
-    private static LocalCluster startOnFreePorts(Path root, Map<String, String> settings) throws IOException {
-        ClusterDirectory directory = new ClusterDirectory(root);
-        ClusterSpec spec = directory.readSpec();
-        PortReservation ports = Ports.reserveNodePorts(spec.nodes().size());
-        int portOffset = ports.getBasePort() - spec.nodes().getFirst().firstPort();
-        List<NodeSpec> nodes = spec.nodes().stream()
-                .map(node -> new NodeSpec(node.name(), node.role(), node.firstPort() + portOffset, node.rack()))
-                .toList();
-        directory.writeSpec(
-                new ClusterSpec(spec.formatVersion(), nodes, spec.heapBytes(), spec.settings(), spec.bootstrapped()));
-        return LocalCluster.start(root, ports, WORKER_COUNT, 1, HEAP_BYTES, settings);
     }
 }
