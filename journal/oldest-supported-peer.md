@@ -33,3 +33,22 @@ plans it, and two hashes in one query would count a value twice. `RemovalGuard` 
 went on writing. Its `/health` had the message, with status 200. With all catalog replicas upgraded and two old workers running, the leader waited
 and named one of them. After a full stop the level rose to 5 and then to 6, and the table had exactly the acknowledged rows. Going back on one node
 first needs the deletion of its `membership` file, as from `6e1d1183`.
+
+## Release 0.7: only 0.6 is a running peer
+
+**Problem.** 23 constants of `Feature` and about 45 checks existed only so that a plan, a start message or a statement stayed
+readable by workers of 0.4 and 0.5. Each redesign of plans and scans would have had to carry them.
+
+0.4, 0.5 and 0.6 all send protocol version 3, so the handshake still cannot tell them apart.
+
+| Option | Result |
+|---|---|
+| Raise `MINIMUM` to 7, and keep serving reads below it | Keeps every check in the optimizer and the start message, which is the code to delete |
+| Fail each fence below level 7 | After a full stop, a worker can open its SQL port before the leader's rise reaches it, and would fail statements instead of waiting |
+| Open the SQL port only from level 7 | Chosen. One condition, and the documented rolling procedure stops at its first machine, since `/health` stays 503 |
+
+The cost: after a full stop from 0.5, workers serve only once the catalog has served. An upgraded worker still runs the fragments of a
+coordinator of 0.5. It refuses the two messages of 0.4 that it would otherwise misread: an untagged file list, which would be a scan of no files,
+and a subscription to replica reports without deltas.
+
+The checks that decide a replay stay, and so do those of `SqlFunction` and `LiteralBinder`, which read stored functions.

@@ -126,7 +126,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
 
     /**
      * Defines the table's primary key and makes its columns NOT NULL, or without columnIds removes it. The caller checks the
-     * existing rows, and verifies that they stay the same. Needs Feature.PRIMARY_KEYS.
+     * existing rows, and verifies that they stay the same.
      */
     record SetPrimaryKey(int tableId, String name, List<Integer> columnIds) implements DefinitionChange {}
 
@@ -173,7 +173,7 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
 
     /**
      * Replaces entries with new ones that have the same content and another DeletionVector. A serialization failure unless
-     * each is still in the table. Needs Feature.DELETION_VECTORS.
+     * each is still in the table.
      *
      * @param vectorFiles only their ids, sizes, checksums and workers are used
      */
@@ -262,7 +262,6 @@ public sealed interface Change permits Change.Request, Change.FingerprintedReque
         }
     }
 
-    /** Needs Feature.CATALOG_OBJECTS. */
     record CreateObject(CatalogObject object) implements DefinitionChange {}
 
     /** Alters, renames or transfers the object with the same id, and keeps its grants. */

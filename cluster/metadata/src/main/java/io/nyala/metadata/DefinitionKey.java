@@ -32,7 +32,7 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         LAST_DROP(9),
         /** The comments on the relation objectId and on its columns. */
         COMMENTS(10),
-        /** Whether the role objectId has the privileges of the role secondaryId. Needs Feature.MEMBERSHIP_KEYS. */
+        /** Whether the role objectId has the privileges of the role secondaryId. */
         MEMBERSHIP(11),
         /** The id of the CatalogObject with name in the parent objectId, whose kind has the tag secondaryId. */
         OBJECT_NAME(12),
@@ -40,15 +40,15 @@ public record DefinitionKey(Aspect aspect, int objectId, int secondaryId, String
         OBJECT(13),
         /** Each CatalogObject in the parent objectId whose kind has the tag secondaryId. */
         CHILD_OBJECTS(14),
-        /** The RoleAttributes of the role objectId. Needs Feature.ROLE_ATTRIBUTES. */
+        /** The RoleAttributes of the role objectId. */
         ROLE_ATTRIBUTES(40),
-        /** The permanent definitions that call the function objectId. Needs Feature.DEPENDENT_KEYS, like the next two. */
+        /** The permanent definitions that call the function objectId. */
         CALLERS(41),
         /** The policies of other tables that a drop of the relation, schema or role objectId can affect. */
         READING_POLICIES(42),
         /** The rollups or indexes with name on the tables of the schema objectId, whose kind has the tag secondaryId. */
         TABLE_OBJECT_NAME(43),
-        /** The relations in the schema objectId that the role secondaryId owns, or that have a grant, and its count in TransferCounts. Needs Feature.DEPENDENT_KEYS. */
+        /** The relations in the schema objectId that the role secondaryId owns, or that have a grant, and its count in TransferCounts. */
         OWNED_RELATIONS(50);
 
         private final int tag;

@@ -1,13 +1,11 @@
 package io.nyala.optimizer;
 
 import static io.nyala.optimizer.PlannerFixture.planQuery;
-import static io.nyala.optimizer.PlannerFixture.planQueryAtLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.ScanFile;
-import io.nyala.metadata.format.Feature;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -27,11 +25,6 @@ class FileDivisionTest {
             nextRow += part.getPhysicalRowCount();
         }
         assertThat(nextRow).isEqualTo(1_000_000);
-    }
-
-    @Test
-    void keepsFilesWholeForWorkersOfAnOlderFeatureLevel() {
-        assertWholeFile(planQueryAtLevel(Feature.TAGGED_SCAN_FILES.getLevel() - 1, FULL_SCAN));
     }
 
     @Test

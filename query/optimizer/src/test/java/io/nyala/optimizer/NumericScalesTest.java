@@ -1,10 +1,8 @@
 package io.nyala.optimizer;
 
 import static io.nyala.optimizer.PlannerFixture.explainQuery;
-import static io.nyala.optimizer.PlannerFixture.explainQueryAtLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.format.Feature;
 import org.junit.jupiter.api.Test;
 
 /** Checks that numbers of mixed scales stay unboxed. select/numeric_scale.slt checks the results. */
@@ -25,12 +23,9 @@ final class NumericScalesTest {
 
     @Test
     void selectsWideSumsOnlyWhereThirtyEightDigitsMayNotSuffice() {
-        int level = Feature.WIDE_SUMS.getLevel();
         String sql = "SELECT sum(weight::numeric(36,32)), avg(DISTINCT weight::numeric(38,2)) FROM shipments";
-        assertThat(explainQueryAtLevel(level, sql)).contains("$wide_sum(", "$wide_avg(");
-        assertThat(explainQueryAtLevel(level - 1, sql)).doesNotContain("$wide_");
-        assertThat(explainQueryAtLevel(
-                        level, "SELECT sum(weight::numeric(38,12)), avg(weight::numeric(26,20)) FROM shipments"))
+        assertThat(explainQuery(sql)).contains("$wide_sum(", "$wide_avg(");
+        assertThat(explainQuery("SELECT sum(weight::numeric(38,12)), avg(weight::numeric(26,20)) FROM shipments"))
                 .doesNotContain("$wide_");
     }
 

@@ -58,18 +58,6 @@ final class PlannerFixture {
         return formatPlan(planQuery(sql, 4, Set.of(disabledRules)));
     }
 
-    static String explainQueryAtLevel(int featureLevel, String sql) {
-        return formatPlan(planQueryAtLevel(featureLevel, sql));
-    }
-
-    static PlannedQuery planQueryAtLevel(int featureLevel, String sql) {
-        ColumnAllocator allocator = new ColumnAllocator();
-        AnalyzedQuery analyzed = analyzeQuery(sql, allocator);
-        MetadataSnapshot snapshot = createSnapshot(featureLevel);
-        PlanningContext context = new PlanningContext(snapshot, CONTEXT, allocator, 4, 2L << 30, Set.of());
-        return QueryPlanner.planQuery(analyzed.root(), analyzed.getResultColumns(), context);
-    }
-
     static String formatPlan(PlannedQuery query) {
         return String.join("\n", PlanPrinter.formatPlan(query.plan(), PlanPrinter.Annotations.NONE)) + "\n";
     }

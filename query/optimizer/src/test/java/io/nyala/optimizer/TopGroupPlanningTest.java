@@ -1,28 +1,25 @@
 package io.nyala.optimizer;
 
-import static io.nyala.optimizer.PlannerFixture.explainQueryAtLevel;
+import static io.nyala.optimizer.PlannerFixture.explainQuery;
 import static io.nyala.optimizer.PlannerFixture.formatPlan;
 import static io.nyala.optimizer.PlannerFixture.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.metadata.format.Feature;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TopGroupPlanningTest {
-    private static final int LEVEL = Feature.TOP_GROUP_FILTERS.getLevel();
     private static final String GROUPING = "SELECT customer_id, 1 / sum(weight) FROM shipments GROUP BY customer_id ";
 
     @ParameterizedTest
     @ValueSource(strings = {"sum(weight) DESC, customer_id", "count(*) DESC", "max(day) DESC", "min(weight)"})
-    void filtersTheStatesOnceAllWorkersSupportIt(String order) {
+    void filtersTheStates(String order) {
         String sql = GROUPING + "ORDER BY " + order + " LIMIT 10 OFFSET 5";
-        assertThat(explainQueryAtLevel(LEVEL, sql))
+        assertThat(explainQuery(sql))
                 .containsSubsequence(
                         "Group Bounds of fragment 3", "Candidate Buckets", "Top Group Filter 15", "Partial Aggregate");
-        assertThat(explainQueryAtLevel(LEVEL - 1, sql)).doesNotContain("Top Group Filter");
     }
 
     @ParameterizedTest
@@ -38,7 +35,7 @@ final class TopGroupPlanningTest {
                 "SELECT depot_id FROM shipments GROUP BY depot_id ORDER BY count(*) DESC LIMIT 10"
             })
     void omitsAFilterThatIsInvalidOrSavesLittle(String sql) {
-        assertThat(explainQueryAtLevel(LEVEL, sql)).doesNotContain("Top Group Filter");
+        assertThat(explainQuery(sql)).doesNotContain("Top Group Filter");
     }
 
     @Test

@@ -3,17 +3,24 @@ package io.nyala.worker;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.JoinedFile;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.vector.codec.ValueCodec;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The encoding of ScanSpec.tagged_files: for each file, the tag of its variant and then its fields. Tags are never reused. */
 public final class ScanFileCodec {
+    private static final int BUFFER_BYTES = 1024;
+
     private static final int DATA_FILE_TAG = 1;
     private static final int EXTERNAL_FILE_TAG = 8;
     /** Precedes the tag of a DataFile that has a deletion vector. */
@@ -28,11 +35,30 @@ public final class ScanFileCodec {
     private ScanFileCodec() {}
 
     public static ByteString encodeFiles(List<ScanFile> files) {
-        return FileListCodec.encodeList(files, ScanFileCodec::writeFile);
+        ByteString.Output bytes = ByteString.newOutput(BUFFER_BYTES);
+        CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
+        try {
+            for (ScanFile file : files) {
+                writeFile(output, file);
+            }
+            output.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteString();
     }
 
     static List<ScanFile> decodeFiles(ByteString bytes) {
-        return FileListCodec.decodeList(bytes, ScanFileCodec::readFile);
+        CodedInputStream input = bytes.newCodedInput();
+        List<ScanFile> files = new ArrayList<>();
+        try {
+            while (!input.isAtEnd()) {
+                files.add(readFile(input));
+            }
+        } catch (IOException e) {
+            throw new NyalaException(SqlState.PROTOCOL_VIOLATION, "malformed file list: " + e.getMessage(), e);
+        }
+        return files;
     }
 
     private static void writeFile(CodedOutputStream output, ScanFile file) throws IOException {
@@ -65,14 +91,14 @@ public final class ScanFileCodec {
         if (dataFile.isExternal()) {
             output.writeBytesNoTag(dataFile.externalSource());
         }
-        FileListCodec.writeDataFile(output, dataFile);
+        writeDataFile(output, dataFile);
     }
 
     private static ScanFile readFile(CodedInputStream input) throws IOException {
         int tag = input.readUInt32();
         return switch (tag) {
-            case DATA_FILE_TAG -> FileListCodec.readDataFile(input, ByteString.EMPTY);
-            case EXTERNAL_FILE_TAG -> FileListCodec.readDataFile(input, ByteString.copyFrom(input.readByteArray()));
+            case DATA_FILE_TAG -> readDataFile(input, ByteString.EMPTY);
+            case EXTERNAL_FILE_TAG -> readDataFile(input, ByteString.copyFrom(input.readByteArray()));
             case DELETION_VECTOR_TAG -> {
                 DeletionVector vector = new DeletionVector(
                         input.readUInt64(),
@@ -97,5 +123,27 @@ public final class ScanFileCodec {
             }
             default -> throw new IOException("unknown scan file tag " + tag);
         };
+    }
+
+    private static void writeDataFile(CodedOutputStream output, DataFile file) throws IOException {
+        output.writeFixed64NoTag(file.fileId());
+        output.writeUInt64NoTag(file.sizeBytes());
+        output.writeUInt64NoTag(file.rowCount());
+        output.writeFixed32NoTag(file.checksum());
+        output.writeUInt32NoTag(file.replicaSetId());
+        output.writeUInt32NoTag(file.columnMappingId());
+        ValueCodec.writeValue(output, file.partitionValues());
+    }
+
+    private static DataFile readDataFile(CodedInputStream input, ByteString externalSource) throws IOException {
+        return new DataFile(
+                input.readFixed64(),
+                input.readUInt64(),
+                input.readUInt64(),
+                input.readFixed32(),
+                input.readUInt32(),
+                input.readUInt32(),
+                new ArrayList<>((List<?>) Objects.requireNonNull(ValueCodec.readValue(input))),
+                externalSource);
     }
 }

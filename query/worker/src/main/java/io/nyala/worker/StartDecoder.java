@@ -1,10 +1,13 @@
 package io.nyala.worker;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.execution.scan.ScanSplit;
 import io.nyala.function.EvaluationContext;
 import io.nyala.function.SessionFunctions;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.plan.PlanCodec;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.exchange.Endpoint;
@@ -72,14 +75,14 @@ public final class StartDecoder {
     }
 
     private static List<ScanSplit> decodeSplits(ScanSpec scan, String localName) {
+        if (!scan.getUntaggedFiles().isEmpty()) {
+            throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, FeatureLevel.FULL_STOP_HINT);
+        }
         Map<Integer, ColumnMapping> mappings = new HashMap<>();
         scan.getMappingsMap()
                 .forEach((mappingId, spec) -> mappings.put(mappingId, new ColumnMapping(spec.getNamesByColumnIdMap())));
         List<ScanSplit> splits = new ArrayList<>();
-        List<ScanFile> files = scan.getTaggedFiles().isEmpty()
-                ? FileListCodec.decodeFiles(scan.getFiles())
-                : ScanFileCodec.decodeFiles(scan.getTaggedFiles());
-        for (ScanFile file : files) {
+        for (ScanFile file : ScanFileCodec.decodeFiles(scan.getTaggedFiles())) {
             List<String> workerNames = scan.getReplicasCount() == 0
                     ? List.of()
                     : scan.getReplicas(splits.size()).getWorkerNamesList();

@@ -17,9 +17,8 @@ class ScanFileCodecTest {
             new DataFile(2, 3, 0, 4, 0, 0, List.of()));
 
     @Test
-    void roundTripsFilesInBothEncodings() {
+    void roundTripsFiles() {
         assertThat(ScanFileCodec.decodeFiles(ScanFileCodec.encodeFiles(FILES))).isEqualTo(FILES);
-        assertThat(FileListCodec.decodeFiles(FileListCodec.encodeFiles(FILES))).isEqualTo(FILES);
     }
 
     @Test

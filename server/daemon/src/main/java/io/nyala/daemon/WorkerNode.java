@@ -33,6 +33,7 @@ import io.nyala.health.PauseEstimator;
 import io.nyala.health.ProcessorMeter;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.proto.RecoveryStatus;
 import io.nyala.metadata.protocol.FileSearch;
 import io.nyala.metadata.worker.MetadataConfig;
@@ -220,7 +221,8 @@ final class WorkerNode implements Node {
                 return;
             }
             LOG.warn(
-                    "Waiting for the first metadata from the catalog at {}",
+                    "Waiting for metadata of feature level {} or higher from the catalog at {}",
+                    FeatureLevel.MINIMUM,
                     context.settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
         }
         TransportConfig network = context.network.transport();
@@ -422,7 +424,8 @@ final class WorkerNode implements Node {
         if (metadata.isRetired()) {
             context.removal.complete(null);
         }
-        if (snapshot.getVersion() > 0) {
+        // Below this level a peer may lack operators that plans use. The catalog raises the level before it serves.
+        if (snapshot.getVersion() > 0 && snapshot.getFeatureLevel() >= FeatureLevel.MINIMUM) {
             metadataLoaded.countDown();
         }
     }

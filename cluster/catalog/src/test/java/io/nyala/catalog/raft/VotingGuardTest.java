@@ -158,7 +158,7 @@ class VotingGuardTest {
                         "b",
                         status.setSupportedFeatureLevel(2).build(),
                         "c",
-                        status.setSupportedFeatureLevel(5).build()),
+                        status.setSupportedFeatureLevel(7).build()),
                 false,
                 _ -> false,
                 UNUSED_TERM);
@@ -169,12 +169,12 @@ class VotingGuardTest {
                 .singleElement()
                 .asString()
                 .contains("replica b", "stop all nodes");
-        assertThat(guard.listLevelAlerts(5))
+        assertThat(guard.listLevelAlerts(7))
                 .containsExactly(
-                        "the catalog replica b last reported feature level 2, but the cluster has level 5; upgrade it");
+                        "the catalog replica b last reported feature level 2, but the cluster has level 7; upgrade it");
 
         guard.recordStatuses(OLD_ENTRY, Map.of("b", status.build()), false, _ -> false, UNUSED_TERM);
-        assertThat(guard.listLevelAlerts(5)).as("after its upgrade").isEmpty();
+        assertThat(guard.listLevelAlerts(7)).as("after its upgrade").isEmpty();
     }
 
     private static ReplicaStatus createStatus(long term, TermIndex lastEntry) {

@@ -45,16 +45,16 @@ class FeatureLevelPlannerTest {
     @Test
     void leaderWaitsOnlyForRunningNodesBelowTheMinimumLevel() {
         Map<String, WorkerReport> current = Map.of(
-                "a", WorkerReport.newBuilder().setSupportedFeatureLevel(5).build());
+                "a", WorkerReport.newBuilder().setSupportedFeatureLevel(7).build());
         Map<String, WorkerReport> outdated = Map.of(
-                "a", WorkerReport.newBuilder().setSupportedFeatureLevel(2).build());
+                "a", WorkerReport.newBuilder().setSupportedFeatureLevel(6).build());
         MetadataState unraised = MetadataState.INITIAL;
 
-        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 6, outdated)
+        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 7, outdated)
                         .orElseThrow()
                         .getReason())
                 .contains("the worker a", "stop all nodes");
-        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 2, current)
+        assertThat(FeatureLevelPlanner.findUpgradeWait(unraised, 6, current)
                         .orElseThrow()
                         .getReason())
                 .contains("a catalog replica", "stop all nodes");

@@ -11,8 +11,8 @@ public final class FeatureLevel {
     /** The level of metadata that records none. */
     public static final int UNRECORDED = 2;
 
-    /** The lowest level at which this release takes commits, and that it requires of its peers. */
-    public static final int MINIMUM = 5;
+    /** The lowest level at which this release accepts clients and takes commits, and that it requires of its peers. */
+    public static final int MINIMUM = 7;
 
     /** The highest level that this release can apply, and that of a new cluster. */
     public static final int SUPPORTED = 8;

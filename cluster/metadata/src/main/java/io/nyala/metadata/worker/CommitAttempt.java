@@ -179,9 +179,9 @@ final class CommitAttempt {
             giveUp();
             return;
         }
-        Optional<String> levelObstacle = metadata.findLevelObstacle();
-        if (levelObstacle.isPresent()) {
-            lastObstacle = levelObstacle.get();
+        Optional<String> featureLevelError = metadata.findFeatureLevelError();
+        if (featureLevelError.isPresent()) {
+            lastObstacle = featureLevelError.get();
             return;
         }
         addressedLeader = leader;

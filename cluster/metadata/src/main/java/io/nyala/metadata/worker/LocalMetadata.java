@@ -380,7 +380,7 @@ final class LocalMetadata implements TopicSource {
      * Returns why this worker must send no commit. Below FeatureLevel.MINIMUM a catalog replica may reject a change that the others
      * apply. A leader of this release raises the level before it serves.
      */
-    Optional<String> findLevelObstacle() {
+    Optional<String> findFeatureLevelError() {
         MetadataState current = state;
         return current.getVersion() == 0 || current.getFeatureLevel() >= FeatureLevel.MINIMUM
                 ? Optional.empty()

@@ -320,9 +320,11 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
 
     /** Returns the nodes for which reads or writes wait, and why. The reason is empty if nothing waits. */
     public RecoveryStatus getRecoveryStatus() {
-        Optional<String> levelObstacle = metadata.findLevelObstacle().filter(_ -> isCatalogReachable());
-        if (levelObstacle.isPresent()) {
-            return RecoveryStatus.newBuilder().setReason(levelObstacle.get()).build();
+        Optional<String> featureLevelError = metadata.findFeatureLevelError().filter(_ -> isCatalogReachable());
+        if (featureLevelError.isPresent()) {
+            return RecoveryStatus.newBuilder()
+                    .setReason(featureLevelError.get())
+                    .build();
         }
         List<String> awaitedNames = fence.getAwaitedNames();
         if (isCatalogReachable() || !link.getRecoveryStatus().getReason().isEmpty() || awaitedNames.isEmpty()) {

@@ -61,7 +61,7 @@ public final class BoundsMaintainer {
         List<Integer> tableIds = snapshot.getTables()
                 .filter(table -> !table.isExternal())
                 .map(TableMetadata::getId)
-                .filter(ShardAssignment.of(services, footers.store()::getMaintenanceView, snapshot)::ownsTable)
+                .filter(ShardAssignment.of(services, footers.store()::getMaintenanceView)::ownsTable)
                 .toList();
         samplesByTableId.keySet().retainAll(Set.copyOf(tableIds));
         for (int tableId : tableIds) {

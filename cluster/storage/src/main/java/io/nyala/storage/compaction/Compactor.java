@@ -73,8 +73,7 @@ public final class Compactor {
     /** Merges the candidates that the previous round saw too. */
     public void runRound() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        for (Merge merge :
-                planner.planRound(snapshot, ShardAssignment.of(services, store::getMaintenanceView, snapshot))) {
+        for (Merge merge : planner.planRound(snapshot, ShardAssignment.of(services, store::getMaintenanceView))) {
             runMerge(merge, true);
         }
     }
@@ -87,8 +86,7 @@ public final class Compactor {
      */
     public void runEarlyMerges(boolean isEnabled) {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        List<Merge> merges =
-                planner.planEarlyMerges(snapshot, ShardAssignment.of(services, store::getMaintenanceView, snapshot));
+        List<Merge> merges = planner.planEarlyMerges(snapshot, ShardAssignment.of(services, store::getMaintenanceView));
         if (isEnabled) {
             merges.forEach(merge -> runMerge(merge, false));
         }

@@ -40,7 +40,7 @@ public record RetentionEnforcer(ClusterServices services, ReplicaStatus replicas
 
     public void runRound() {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
-        ShardAssignment assignment = ShardAssignment.of(services, replicas::getMaintenanceView, snapshot);
+        ShardAssignment assignment = ShardAssignment.of(services, replicas::getMaintenanceView);
         snapshot.getTables()
                 .filter(table -> assignment.ownsTable(table.getId()))
                 .forEach(table -> {

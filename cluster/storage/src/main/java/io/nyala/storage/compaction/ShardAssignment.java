@@ -2,8 +2,6 @@ package io.nyala.storage.compaction;
 
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.format.Feature;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.vector.Values;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -26,24 +24,19 @@ final class ShardAssignment {
 
     private final List<String> workerNames;
     private final int localIndex;
-    private final boolean isSharded;
 
-    /** @param isSharded if false, assigns whole tables by their id, as workers without Feature.SHARDED_COMPACTION do */
-    ShardAssignment(List<String> workerNames, String localName, boolean isSharded) {
+    ShardAssignment(List<String> workerNames, String localName) {
         this.workerNames = workerNames;
-        this.isSharded = isSharded;
         localIndex = workerNames.indexOf(localName);
     }
 
     /** @param maintenanceView as ReplicaStatus.getMaintenanceView */
-    static ShardAssignment of(
-            ClusterServices services, UnaryOperator<MembershipView> maintenanceView, MetadataSnapshot snapshot) {
+    static ShardAssignment of(ClusterServices services, UnaryOperator<MembershipView> maintenanceView) {
         return new ShardAssignment(
                 maintenanceView.apply(services.membership().getView()).getAvailableWorkers().stream()
                         .map(WorkerInfo::name)
                         .toList(),
-                services.getLocalName(),
-                snapshot.hasFeature(Feature.SHARDED_COMPACTION));
+                services.getLocalName());
     }
 
     static long hashPartition(List<Object> partitionValues) {
@@ -78,8 +71,6 @@ final class ShardAssignment {
     private boolean ownsShard(int tableId, int shard) {
         if (localIndex < 0) {
             return false;
-        } else if (!isSharded) {
-            return tableId % workerNames.size() == localIndex;
         }
         long shardHash = HashCommon.murmurHash3((long) tableId * SHARD_COUNT + shard);
         long localScore = computeScore(workerNames.get(localIndex), shardHash);

@@ -11,7 +11,6 @@ import io.nyala.metadata.Operation;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.FileDeletion;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.Feature;
 import io.nyala.storage.compaction.CompactionBacklog;
 import io.nyala.storage.references.AnnouncedFiles;
 import io.nyala.storage.transfer.ClusterServices;
@@ -73,8 +72,7 @@ public final class GuardedMetadataService implements MetadataService {
     @Override
     public long beginWrite(boolean sync, boolean isTemporary, Duration timeout) {
         MembershipView view = services.membership().getView();
-        long writeId =
-                delegate.beginWrite(sync, isTemporary && getSnapshot().hasFeature(Feature.TEMPORARY_WRITES), timeout);
+        long writeId = delegate.beginWrite(sync, isTemporary, timeout);
         initialViewsByWriteId.put(writeId, view);
         return writeId;
     }

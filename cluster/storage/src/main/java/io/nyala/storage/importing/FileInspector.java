@@ -6,7 +6,6 @@ import io.nyala.metadata.bounds.BoundsCollector;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.FileAttributes;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.statistics.StatisticsCollector;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parquet.ParquetInput;
@@ -60,20 +59,17 @@ final class FileInspector {
 
     private final ParquetInput input;
     private final ParquetFooter footer;
-    private final int featureLevel;
     private final Map<Column, Object> keyValues = new HashMap<>();
     private final ArrayPool pool = new ArrayPool();
 
-    private FileInspector(ParquetInput input, int featureLevel) {
-        this.featureLevel = featureLevel;
+    private FileInspector(ParquetInput input) {
         this.input = input;
         footer = ForeignFooters.readFooter(input);
     }
 
     /** @param excludedNames as in ColumnCoverage */
-    static Inspection inspectFile(
-            ParquetInput input, WriteLayout layout, List<String> excludedNames, int featureLevel) {
-        return new FileInspector(input, featureLevel).inspectColumns(layout, excludedNames);
+    static Inspection inspectFile(ParquetInput input, WriteLayout layout, List<String> excludedNames) {
+        return new FileInspector(input).inspectColumns(layout, excludedNames);
     }
 
     private Inspection inspectColumns(WriteLayout layout, List<String> excludedNames) {
@@ -121,12 +117,6 @@ final class FileInspector {
     private void readColumn(Column column, FileColumn.Supported source, VectorConsumer consumer) {
         ColumnMatcher.checkJsonbWriter(column, source, footer);
         WriterZone zone = findWriterZone(column, source);
-        if (zone != null && !Feature.WRITER_ZONES.isEnabledAt(featureLevel)) {
-            throw new NyalaException(
-                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the timestamps of column \"%s\", written in time zone %s, cannot be imported until every node is upgraded"
-                            .formatted(source.name(), zone.zoneId()));
-        }
         ColumnReader reader;
         try {
             reader = new ColumnReader(zone == null ? source : zone.markTimestamps(source), column.type(), true);

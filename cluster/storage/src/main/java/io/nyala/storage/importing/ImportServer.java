@@ -329,11 +329,7 @@ public final class ImportServer {
         Inspection inspection = isImmutable ? inspections.getIfPresent(key) : null;
         if (inspection == null) {
             try (ChannelInput input = new ChannelInput(path)) {
-                inspection = FileInspector.inspectFile(
-                        input,
-                        key.layout,
-                        key.excludedNames,
-                        services.metadata().getSnapshot().getFeatureLevel());
+                inspection = FileInspector.inspectFile(input, key.layout, key.excludedNames);
             }
             if (isImmutable) {
                 inspections.put(key, inspection);

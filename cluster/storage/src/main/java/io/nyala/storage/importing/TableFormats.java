@@ -3,7 +3,6 @@ package io.nyala.storage.importing;
 import io.nyala.common.FileLookups;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.format.Feature;
 import io.nyala.parquet.footer.FileOrigin;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -97,17 +96,6 @@ public final class TableFormats {
                         throw createHiveError(path);
                     }
                 }
-            });
-        }
-    }
-
-    /** Throws if a path is in a Hive table, and a worker at featureLevel may omit the empty base that replaces it. */
-    static void checkHiveListing(Stream<String> filePaths, int featureLevel) {
-        if (!Feature.HIVE_BASE_LISTINGS.isEnabledAt(featureLevel)) {
-            filePaths.filter(HIVE_DIRECTORY.asPredicate()).findFirst().ifPresent(path -> {
-                throw createUnknownStateError(
-                        "\"" + path + "\" belongs to a transactional Hive table",
-                        "Import it when every node is upgraded.");
             });
         }
     }

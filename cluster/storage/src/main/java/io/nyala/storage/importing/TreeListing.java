@@ -74,9 +74,6 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             TableFormats.checkHiveDirectories(
                     listing.streamEntries().map(ImportEntry::getPath),
                     responses.values().stream().flatMap(response -> response.getHiveBasePathsList().stream()));
-            TableFormats.checkHiveListing(
-                    listing.streamEntries().map(ImportEntry::getPath),
-                    services.metadata().getSnapshot().getFeatureLevel());
         }
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
         if (includesFooters) {

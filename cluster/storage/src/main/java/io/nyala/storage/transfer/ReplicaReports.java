@@ -1,5 +1,7 @@
 package io.nyala.storage.transfer;
 
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
@@ -99,9 +101,10 @@ public final class ReplicaReports {
     public List<Registration> start() {
         RpcTransport transport = services.transport();
         transport.registerHandler(ClusterServices.SUBSCRIBE_MESSAGE, message -> {
-            publisher.addSubscriber(
-                    message.getConnection(),
-                    message.parsePayload(SubscribeRequest.parser()).getAcceptsDeltas());
+            if (!message.parsePayload(SubscribeRequest.parser()).getAcceptsDeltas()) {
+                throw new NyalaException(SqlState.CANNOT_CONNECT_NOW, FeatureLevel.FULL_STOP_HINT);
+            }
+            publisher.addSubscriber(message.getConnection());
             message.respond(Acknowledgement.getDefaultInstance());
         });
         transport.registerHandler(ClusterServices.REPORT_MESSAGE, this::handleReport);

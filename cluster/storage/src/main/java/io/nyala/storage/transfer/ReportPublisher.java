@@ -7,7 +7,7 @@ import io.nyala.storage.proto.ReplicaReport;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 
@@ -22,13 +22,10 @@ final class ReportPublisher {
     /** A worker with more suspect replicas confirms none, which bounds their memory on each subscriber. */
     private static final int MAX_SUSPECT_COUNT = 1 << 18;
 
-    /** The same for a subscriber that needs the whole list at each change. */
-    private static final int MAX_WHOLE_LIST_COUNT = 1024;
-
     private final SuspectReplicas suspects;
 
-    /** A send may close its connection, which then leaves this map during the iteration. */
-    private final Map<Connection, Boolean> acceptsDeltasBySubscriber = new ConcurrentHashMap<>();
+    /** A send may close its connection, which then leaves this set during the iteration. */
+    private final Set<Connection> subscribers = ConcurrentHashMap.newKeySet();
 
     private final LongSet publishedIds = new LongOpenHashSet();
     private ReplicaReport publishedHeader = ReplicaReport.newBuilder()
@@ -39,12 +36,12 @@ final class ReportPublisher {
         this.suspects = suspects;
     }
 
-    void addSubscriber(Connection subscriber, boolean acceptsDeltas) {
-        if (acceptsDeltasBySubscriber.put(subscriber, acceptsDeltas) == null) {
-            subscriber.addCloseListener(_ -> acceptsDeltasBySubscriber.remove(subscriber));
+    void addSubscriber(Connection subscriber) {
+        if (subscribers.add(subscriber)) {
+            subscriber.addCloseListener(_ -> subscribers.remove(subscriber));
         }
-        if (!acceptsDeltas || publishedIds.isEmpty()) {
-            subscriber.send(ClusterServices.REPORT_MESSAGE, createWholeReport());
+        if (publishedIds.isEmpty()) {
+            subscriber.send(ClusterServices.REPORT_MESSAGE, publishedHeader);
             return;
         }
         List<List<Long>> chunks = publishedIds
@@ -78,9 +75,7 @@ final class ReportPublisher {
         }
         publishedHeader = header;
         ReplicaReport delta = applyChanges(changedIds);
-        ReplicaReport wholeReport = createWholeReport();
-        acceptsDeltasBySubscriber.forEach((subscriber, acceptsDeltas) ->
-                subscriber.send(ClusterServices.REPORT_MESSAGE, acceptsDeltas ? delta : wholeReport));
+        subscribers.forEach(subscriber -> subscriber.send(ClusterServices.REPORT_MESSAGE, delta));
     }
 
     private ReplicaReport applyChanges(List<Long> changedIds) {
@@ -95,13 +90,5 @@ final class ReportPublisher {
             }
         }
         return delta.build();
-    }
-
-    private ReplicaReport createWholeReport() {
-        ReplicaReport.Builder report = publishedHeader.toBuilder();
-        return (publishedIds.size() > MAX_WHOLE_LIST_COUNT
-                        ? report.setIsComplete(false)
-                        : report.addAllSuspectFileIds(publishedIds))
-                .build();
     }
 }

@@ -10,7 +10,6 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FileAttributes;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.WriteStatistics;
@@ -36,7 +35,7 @@ class CompactionPlannerTest {
     private static final int TABLE_ID = TestWorkers.TABLE_ID + 1;
     private static final int EARLY_FILE_COUNT = CandidateIndex.EARLY_FILE_COUNT;
     private static final List<String> WORKER_NAMES = List.of("a", "b", "c");
-    private static final ShardAssignment ALL_SHARDS = new ShardAssignment(List.of("a"), "a", true);
+    private static final ShardAssignment ALL_SHARDS = new ShardAssignment(List.of("a"), "a");
     private static final List<Column> COLUMNS =
             List.of(new Column(1, "id", DataType.BIGINT, false), new Column(2, "depot", DataType.INTEGER, false));
 
@@ -78,7 +77,7 @@ class CompactionPlannerTest {
         for (String name : WORKER_NAMES) {
             CompactionPlanner workerPlanner = new CompactionPlanner();
             ShardAssignment assignment =
-                    ShardAssignment.of(workers.getWorker(name).services(), view -> view, workers.getState());
+                    ShardAssignment.of(workers.getWorker(name).services(), view -> view);
             workerPlanner.planRound(workers.getState(), assignment);
             List<Merge> merges = workerPlanner.planRound(workers.getState(), assignment);
             assertThat(merges).hasSize(1);
@@ -90,22 +89,11 @@ class CompactionPlannerTest {
     }
 
     @Test
-    void assignsWholeTablesByIdDuringARollingUpgrade(@TempDir Path root) {
-        try (TestWorkers mixed = new TestWorkers(root, Feature.SHARDED_COMPACTION.getLevel() - 1, "a", "b", "c")) {
-            assertThat(WORKER_NAMES.stream()
-                            .map(name -> ShardAssignment.of(
-                                            mixed.getWorker(name).services(), view -> view, mixed.getState())
-                                    .getShardMask(7)))
-                    .containsExactly(0, (1 << ShardAssignment.SHARD_COUNT) - 1, 0);
-        }
-    }
-
-    @Test
     void keepsItsObservationsWhenAWorkerJoins() {
         addFiles(4, 100, 1);
         planRound();
 
-        assertThat(listFiles(planner.planRound(workers.getState(), new ShardAssignment(WORKER_NAMES, "a", true))))
+        assertThat(listFiles(planner.planRound(workers.getState(), new ShardAssignment(WORKER_NAMES, "a"))))
                 .hasSizeBetween(4, 396);
     }
 
@@ -191,7 +179,7 @@ class CompactionPlannerTest {
     void spreadsTheMergesOfOneBusyPartitionOverTheWorkers() {
         Map<String, CompactionPlanner> planners = new HashMap<>();
         Function<String, List<Merge>> planMerges = name -> planners.computeIfAbsent(name, _ -> new CompactionPlanner())
-                .planEarlyMerges(workers.getState(), new ShardAssignment(WORKER_NAMES, name, true));
+                .planEarlyMerges(workers.getState(), new ShardAssignment(WORKER_NAMES, name));
         WORKER_NAMES.forEach(name -> assertThat(planMerges.apply(name)).isEmpty());
         addFiles(ShardAssignment.SHARD_COUNT * WriteWindow.WRITE_COUNT + 40, 1, 5000);
         long openWindowIndex = workers.beginWrite() / WriteWindow.WRITE_COUNT;
@@ -217,7 +205,7 @@ class CompactionPlannerTest {
         Supplier<List<DataFile>> planFiles = () -> listFiles(names.stream()
                 .flatMap(name -> planners
                         .computeIfAbsent(name, _ -> new CompactionPlanner())
-                        .planEarlyMerges(workers.getState(), new ShardAssignment(names, name, true))
+                        .planEarlyMerges(workers.getState(), new ShardAssignment(names, name))
                         .stream())
                 .toList());
         assertThat(planFiles.get()).isEmpty();

@@ -33,10 +33,8 @@ class ShardAssignmentTest {
 
     @Test
     void assignsNothingToAnUnavailableWorker() {
-        assertThat(new ShardAssignment(WORKER_NAMES, "other", true).getShardMask(1))
-                .isZero();
-        assertThat(new ShardAssignment(List.of(), "other", false).getShardMask(1))
-                .isZero();
+        assertThat(new ShardAssignment(WORKER_NAMES, "other").getShardMask(1)).isZero();
+        assertThat(new ShardAssignment(List.of(), "other").getShardMask(1)).isZero();
     }
 
     /** Returns the owner of each shard of each table, and asserts that there is exactly one. */
@@ -45,7 +43,7 @@ class ShardAssignmentTest {
                 .mapToObj(index -> {
                     List<String> ownerNames = workerNames.stream()
                             .filter(name -> ShardAssignment.containsPartition(
-                                    new ShardAssignment(workerNames, name, true)
+                                    new ShardAssignment(workerNames, name)
                                             .getShardMask(index / ShardAssignment.SHARD_COUNT),
                                     index))
                             .toList();

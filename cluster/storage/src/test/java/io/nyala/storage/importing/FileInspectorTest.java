@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.format.Feature;
-import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.statistics.ColumnSketch;
 import io.nyala.parquet.ChannelInput;
 import io.nyala.parquet.write.BatchFileWriter;
@@ -28,8 +26,7 @@ class FileInspectorTest {
         WriteLayout layout =
                 new WriteLayout(List.of(new Column(1, "age", DataType.INTERVAL, false)), List.of(), List.of());
         try (ChannelInput input = new ChannelInput(Path.of("src/test/resources/pyarrow-duration.parquet"))) {
-            assertThat(FileInspector.inspectFile(input, layout, List.of(), FeatureLevel.MINIMUM)
-                            .rowCount())
+            assertThat(FileInspector.inspectFile(input, layout, List.of()).rowCount())
                     .isOne();
         }
     }
@@ -61,20 +58,17 @@ class FileInspectorTest {
     private static FileInspector.Inspection inspectColumn(Path path, DataType type) throws IOException {
         WriteLayout layout = new WriteLayout(List.of(new Column(1, "code", type, false)), List.of(), List.of());
         try (ChannelInput input = new ChannelInput(path)) {
-            return FileInspector.inspectFile(input, layout, List.of(), FeatureLevel.MINIMUM);
+            return FileInspector.inspectFile(input, layout, List.of());
         }
     }
 
     @Test
-    void recordsAWriterZoneOnlyOnceEveryWorkerAppliesIt() throws IOException {
+    void recordsTheWriterZone() throws IOException {
         WriteLayout layout =
                 new WriteLayout(List.of(new Column(1, "at", DataType.TIMESTAMP, false)), List.of(), List.of());
         List<String> excludedNames = List.of(ColumnCoverage.ALL_NAMES);
-        int level = Feature.WRITER_ZONES.getLevel();
         try (ChannelInput input = new ChannelInput(Path.of("src/test/resources/hive-4.0.1-oslo.parquet"))) {
-            assertThatThrownBy(() -> FileInspector.inspectFile(input, layout, excludedNames, level - 1))
-                    .hasMessageContaining("until every node is upgraded");
-            assertThat(FileInspector.inspectFile(input, layout, excludedNames, level)
+            assertThat(FileInspector.inspectFile(input, layout, excludedNames)
                             .mapping()
                             .findReadOptions(1))
                     .isEqualTo("zone=Europe/Oslo");

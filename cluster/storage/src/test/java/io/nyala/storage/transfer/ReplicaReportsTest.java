@@ -1,6 +1,7 @@
 package io.nyala.storage.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.health.WorkerInfo;
 import io.nyala.storage.TestWorkers;
@@ -10,7 +11,6 @@ import io.nyala.storage.proto.ReplicaReport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -46,36 +46,20 @@ class ReplicaReportsTest {
     }
 
     @Test
-    void aSubscriberWithoutDeltasReceivesWholeLists(@TempDir Path root) throws InterruptedException {
+    void aSubscriberWithoutDeltasIsRefused(@TempDir Path root) {
         try (TestWorkers workers = new TestWorkers(root, "holder", "old")) {
-            SuspectReplicas suspects = workers.getWorker("holder").suspects();
-            suspects.addFile(1);
             startReports(workers, "holder");
-            AtomicReference<ReplicaReport> report = new AtomicReference<>(ReplicaReport.getDefaultInstance());
-            TestWorkers.Worker subscriber = workers.getWorker("old");
-            subscriber
-                    .transport()
-                    .registerHandler(
-                            ClusterServices.REPORT_MESSAGE,
-                            message -> report.set(message.parsePayload(ReplicaReport.parser())));
-            subscriber
-                    .services()
-                    .sendRequest(
-                            "holder",
-                            ClusterServices.SUBSCRIBE_MESSAGE,
-                            Acknowledgement.getDefaultInstance(),
-                            Acknowledgement.parser(),
-                            Duration.ofMinutes(1))
-                    .join();
-            waitUntil(() -> report.get().getIsComplete());
 
-            suspects.addFile(2);
-            waitUntil(() -> report.get().getSuspectFileIdsList().contains(2L));
-            assertThat(report.get().getSuspectFileIdsList()).containsExactlyInAnyOrder(1L, 2L);
-
-            LongStream.range(0, 2000).forEach(suspects::addFile);
-            waitUntil(() -> !report.get().getIsComplete());
-            assertThat(report.get().getSuspectFileIdsList()).isEmpty();
+            assertThatThrownBy(() -> workers.getWorker("old")
+                            .services()
+                            .sendRequest(
+                                    "holder",
+                                    ClusterServices.SUBSCRIBE_MESSAGE,
+                                    Acknowledgement.getDefaultInstance(),
+                                    Acknowledgement.parser(),
+                                    Duration.ofMinutes(1))
+                            .join())
+                    .hasMessageContaining("stop all nodes");
         }
     }
 

@@ -11,7 +11,6 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.file.NewFile;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
@@ -89,9 +88,7 @@ final class DefinitionChecks {
             case Change.AlterColumnType alter -> {
                 addColumn(targetId, alter.columnId());
                 addDependents(Aspect.READING_POLICIES, targetId);
-                if (base.hasFeature(Feature.ROW_POLICIES)) {
-                    keys.add(DefinitionKey.ofChildObjects(ObjectKind.POLICY, targetId));
-                }
+                keys.add(DefinitionKey.ofChildObjects(ObjectKind.POLICY, targetId));
             }
             case Change.DropNotNull drop -> addColumn(targetId, drop.columnId());
             case Change.RenameRelation rename -> addObject(rename.newSchemaId());
@@ -143,8 +140,7 @@ final class DefinitionChecks {
 
     /** Verifies that the role stays a superuser, or keeps each of its memberships. */
     private void addRole(int roleId) {
-        if (base.hasFeature(Feature.MEMBERSHIP_KEYS)
-                && base.findRole(roleId).filter(role -> !role.superuser()).isPresent()) {
+        if (base.findRole(roleId).filter(role -> !role.superuser()).isPresent()) {
             base.collectInheritedRoleIds(roleId)
                     .forEach(groupId -> keys.add(DefinitionKey.ofMembership(roleId, groupId)));
         } else {
@@ -179,9 +175,7 @@ final class DefinitionChecks {
     }
 
     private void addDependents(Aspect aspect, int objectId) {
-        if (base.hasFeature(Feature.DEPENDENT_KEYS)
-                && (base.findOwnerId(objectId).isPresent()
-                        || base.findRole(objectId).isPresent())) {
+        if (base.findOwnerId(objectId).isPresent() || base.findRole(objectId).isPresent()) {
             keys.add(DefinitionKey.ofObject(aspect, objectId));
         }
     }

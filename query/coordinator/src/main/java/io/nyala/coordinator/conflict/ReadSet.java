@@ -6,7 +6,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ReadKey;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.AppendVerifier;
 import io.nyala.metadata.state.ReadVerifier;
@@ -114,7 +113,7 @@ public final class ReadSet {
 
     /** A relation that is created before the commit would miss both grant and change, which no serial order gives. */
     private void addOwnedRelations(SchemaGrant grant, DefaultsChange change) {
-        if (change.schemaFilter().test(grant.schemaId()) && grant.base().hasFeature(Feature.DEPENDENT_KEYS)) {
+        if (change.schemaFilter().test(grant.schemaId())) {
             addKeys(
                     grant.base(),
                     List.of(new DefinitionKey(

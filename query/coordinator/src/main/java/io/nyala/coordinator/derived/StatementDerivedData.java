@@ -3,7 +3,6 @@ package io.nyala.coordinator.derived;
 import io.nyala.coordinator.index.IndexClient;
 import io.nyala.execution.index.IndexLayout;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.optimizer.DerivedData;
 import io.nyala.optimizer.Rollup;
@@ -46,8 +45,7 @@ record StatementDerivedData(
     public boolean acceptsProposals() {
         return service.findAdvisor() != null
                 && settings.isEnabled(Setting.QUERY_CACHE)
-                && settings.isEnabled(Setting.USE_ROLLUPS)
-                && snapshot.hasFeature(Feature.ROLLUPS);
+                && settings.isEnabled(Setting.USE_ROLLUPS);
     }
 
     @Override

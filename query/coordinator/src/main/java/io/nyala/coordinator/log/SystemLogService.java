@@ -11,7 +11,6 @@ import io.nyala.coordinator.transaction.Transaction;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
-import io.nyala.metadata.format.Feature;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.LogRequest;
@@ -238,8 +237,7 @@ public final class SystemLogService implements AutoCloseable {
         MetadataSnapshot snapshot = services.metadata().getSnapshot();
         String localName = transport.getLocalIdentity().name();
         return services.membership().getView().getAvailableWorkers().stream()
-                .filter(worker -> snapshot.hasFeature(Feature.SYSTEM_LOGS)
-                        && !worker.name().equals(localName)
+                .filter(worker -> !worker.name().equals(localName)
                         && snapshot.getWorkerLifecycle(worker.name()) != WorkerLifecycle.REMOVED)
                 .toList();
     }
@@ -261,8 +259,7 @@ public final class SystemLogService implements AutoCloseable {
         return !workers.isEmpty()
                 && workers.get((int) (turn % workers.size()))
                         .name()
-                        .equals(transport.getLocalIdentity().name())
-                && services.metadata().getSnapshot().hasFeature(Feature.SYSTEM_LOGS);
+                        .equals(transport.getLocalIdentity().name());
     }
 
     /** Logs only the first of consecutive failures as a warning. */

@@ -9,7 +9,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.DeletionVector;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode;
@@ -49,7 +48,7 @@ record RowDeleter(StatementContext context, SnapshotScope scope, TableMetadata t
     /** Returns those of the locked files that get a vector instead of a rewrite. */
     List<DataFile> chooseFiles(List<DataFile> files) {
         String mode = context.getSession().getSettings().getValue(Setting.DELETION_VECTORS);
-        if (mode.equals("never") || table.isTemporary() || !scope.getSnapshot().hasFeature(Feature.DELETION_VECTORS)) {
+        if (mode.equals("never") || table.isTemporary()) {
             return List.of();
         }
         boolean isForced = mode.equals("always");

@@ -3,7 +3,6 @@ package io.nyala.coordinator.security;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.runtime.proto.AuditRecord;
@@ -49,7 +48,7 @@ public final class AuditLog {
     public Optional<Change> createChange(
             MetadataSnapshot snapshot, List<AuditRecord.Builder> records, IntSupplier objectIdAllocator) {
         Destination current = destination;
-        if (current == null || records.isEmpty() || !snapshot.hasFeature(Feature.AUDIT_LOG)) {
+        if (current == null || records.isEmpty()) {
             return Optional.empty();
         }
         LogRecords.Builder content = LogRecords.newBuilder();

@@ -11,7 +11,6 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.authorization.RoleAttributes;
-import io.nyala.metadata.format.Feature;
 import io.nyala.parser.ParserLimits;
 import io.nyala.runtime.proto.AuditRecord;
 import java.nio.charset.StandardCharsets;
@@ -39,7 +38,6 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
         for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
             MetadataSnapshot snapshot = Futures.awaitResult(
                     StaleAccess.requestSnapshot(metadata, minVersion, candidate -> candidate.findRole(userName)));
-            snapshot.checkFeature(Feature.ROLE_ATTRIBUTES, "a login through an identity provider");
             SequencedMap<Change, AuditRecord.Builder> changes = listChanges(snapshot, userName, isInGroup);
             if (attemptIndex == 0) {
                 admissionListener.run();

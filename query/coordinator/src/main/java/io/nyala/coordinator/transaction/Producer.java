@@ -4,7 +4,6 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.state.ProducerSequences;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -68,7 +67,6 @@ public final class Producer {
     public Optional<Change.RecordSequence> createRecord(MetadataSnapshot snapshot) {
         Optional<Change.RecordSequence> result = findRecord();
         result.ifPresent(record -> {
-            snapshot.checkFeature(Feature.STREAMING_APPENDS, "producer_id");
             if (!isComplete(record)) {
                 throw new NyalaException(
                                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

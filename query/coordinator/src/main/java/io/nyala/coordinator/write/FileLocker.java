@@ -11,7 +11,6 @@ import io.nyala.metadata.MetadataService;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.conflict.Conflicts;
 import io.nyala.metadata.file.FileIds;
-import io.nyala.metadata.format.Feature;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.setting.Setting;
 import java.time.Duration;
@@ -208,8 +207,7 @@ public final class FileLocker {
 
     /** Leaves queuedRequest in the queue if the table has only lost files whose reservation had expired. */
     private void retainRequest(MetadataSnapshot snapshot, Change.LockFiles queuedRequest) {
-        if (snapshot.hasFeature(Feature.STABLE_LOCK_QUEUE)
-                && containsFiles(snapshot, queuedRequest.tableId(), FileLocks.selectFileIds(queuedRequest.fileIds()))) {
+        if (containsFiles(snapshot, queuedRequest.tableId(), FileLocks.selectFileIds(queuedRequest.fileIds()))) {
             if (awaitedWriteId != 0) {
                 // This removes the Change.AwaitLock: the next execution may not need the file, and so be in no
                 // deadlock.

@@ -1,6 +1,5 @@
 package io.nyala.optimizer.adaptive;
 
-import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
@@ -47,9 +46,7 @@ public final class CheckedPlan {
         this.state = state;
         PlanningContext context = state.context();
         // The row counts of a recursive query add up over its iterations.
-        boolean isChecked = !orderedJoins.isEmpty()
-                && !state.hasRecursion()
-                && context.snapshot().hasFeature(Feature.ADAPTIVE_JOINS);
+        boolean isChecked = !orderedJoins.isEmpty() && !state.hasRecursion();
         limits = isChecked && context.isEnabled(OptionalRule.REVISE_JOINS)
                 ? new JoinLimits(root, orderedJoins, uncheckedQuery, state)
                 : null;

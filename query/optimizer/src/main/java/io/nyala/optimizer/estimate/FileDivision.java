@@ -1,6 +1,5 @@
 package io.nyala.optimizer.estimate;
 
-import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.ScanFiles;
@@ -35,8 +34,7 @@ public final class FileDivision {
                 || !context.acceptsRewrite(isBeneficial)
                 || scan.rollup() != null
                 || files.isExternal()
-                || !context.isEnabled(OptionalRule.DIVIDE_FILES)
-                || !context.snapshot().hasFeature(Feature.TAGGED_SCAN_FILES)) {
+                || !context.isEnabled(OptionalRule.DIVIDE_FILES)) {
             return ScanFiles.WHOLE_FILES;
         }
         long step = context.isEnabled(OptionalRule.CHECK_BENEFITS) ? ROW_COUNT_STEP : 1;

@@ -1,7 +1,6 @@
 package io.nyala.optimizer.fragment;
 
 import io.nyala.function.registry.StateAggregates;
-import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.Estimate;
@@ -39,7 +38,7 @@ final class TopGroups {
                 || topN.rowCount() > MAX_GROUP_LIMIT
                 || !context.isEnabled(OptionalRule.FILTER_TOP_GROUPS)
                 || !context.acceptsRewrite(isBeneficial(topN, stateEstimate, nodeCount))
-                || !context.snapshot().hasFeature(Feature.TOP_GROUP_FILTERS)
+
                 // A backup scan may supply the rows for the bounds that another node has reported.
                 || !PlanProperties.isDeterministic(aggregate.input())) {
             return null;

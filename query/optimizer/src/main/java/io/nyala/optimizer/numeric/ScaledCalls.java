@@ -26,16 +26,13 @@ final class ScaledCalls {
     private static final int TAG_DIGITS = 2;
 
     private final ColumnAllocator allocator;
-    private final boolean hasWideSums;
     private final Map<Column, Expression> inputAssignments = new LinkedHashMap<>();
 
     /** A call that the node must evaluate. */
     record PartCall(
             String name, List<Column> arguments, @Nullable Column filter, Column output) {}
 
-    /** @param hasWideSums whether every worker has the functions of WideSums */
-    ScaledCalls(ColumnAllocator allocator, boolean hasWideSums) {
-        this.hasWideSums = hasWideSums;
+    ScaledCalls(ColumnAllocator allocator) {
         this.allocator = allocator;
     }
 
@@ -54,7 +51,7 @@ final class ScaledCalls {
         if (parts == null) {
             return null;
         } else if (WideSums.needsWideSum(name, parts.value().type())) {
-            return hasWideSums ? splitWideSum(name.equals("avg"), parts, filter, sink) : null;
+            return splitWideSum(name.equals("avg"), parts, filter, sink);
         }
         return switch (name) {
             case "count" -> addCall(name, List.of(parts.value()), filter, sink);

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.OptimizerRule;
@@ -49,7 +48,6 @@ import java.util.function.Function;
  */
 public final class SplitNumericScales implements OptimizerRule {
     private final ColumnAllocator allocator;
-    private final boolean hasWideSums;
     /** The parts that replace each column above the nodes that are rewritten so far. */
     private final Map<Column, ScaledValue> partsByColumn = new HashMap<>();
     /** The references of a CTE must still share one node afterwards. */
@@ -59,7 +57,6 @@ public final class SplitNumericScales implements OptimizerRule {
 
     public SplitNumericScales(PlanningContext context) {
         this.allocator = context.columnAllocator();
-        this.hasWideSums = context.snapshot().hasFeature(Feature.WIDE_SUMS);
     }
 
     /** @param root a Project over the analyzer's plan */
@@ -203,7 +200,7 @@ public final class SplitNumericScales implements OptimizerRule {
     }
 
     private PlanNode splitAggregate(Aggregate aggregate) {
-        ScaledCalls splitter = new ScaledCalls(allocator, hasWideSums);
+        ScaledCalls splitter = new ScaledCalls(allocator);
         List<AggregateCall> calls = new ArrayList<>();
         Map<Column, Expression> results = new LinkedHashMap<>();
         for (AggregateCall call : aggregate.calls()) {
@@ -248,7 +245,7 @@ public final class SplitNumericScales implements OptimizerRule {
     }
 
     private PlanNode splitWindow(Window window) {
-        ScaledCalls splitter = new ScaledCalls(allocator, hasWideSums);
+        ScaledCalls splitter = new ScaledCalls(allocator);
         List<WindowCall> calls = new ArrayList<>();
         Map<Column, Expression> results = new LinkedHashMap<>();
         for (WindowCall call : window.calls()) {

@@ -9,7 +9,6 @@ import io.nyala.function.expression.Expressions;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.function.registry.StateAggregates;
 import io.nyala.metadata.ScanTableIds;
-import io.nyala.metadata.format.Feature;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
 import io.nyala.optimizer.state.PlanningState;
@@ -94,10 +93,6 @@ final class RollupMatch {
 
     /** @param reductionLog2 that of the RollupReference */
     PlanNode rewriteAggregate(Grouping grouping, int reductionLog2) throws MismatchException {
-        if (definition.keys().isEmpty() && !context.snapshot().hasFeature(Feature.EMPTY_ROLLUP_ENTRIES)) {
-            // A worker of release 0.5 stores a group for a file without matching rows.
-            throw new MismatchException(() -> "it has no keys, and the upgrade of the cluster is not complete");
-        }
         checkScanFilter();
         for (Column key : grouping.listInputKeys()) {
             inputs.put(key, translateExpression(key));

@@ -7,7 +7,6 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.ScanFile;
-import io.nyala.metadata.format.Feature;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
@@ -17,7 +16,6 @@ import io.nyala.runtime.schedule.Participant;
 import io.nyala.runtime.schedule.RelayGroups;
 import io.nyala.runtime.schedule.Schedule;
 import io.nyala.runtime.schedule.Schedule.ReplicatedFile;
-import io.nyala.worker.FileListCodec;
 import io.nyala.worker.NodeAssignment;
 import io.nyala.worker.NodeAssignment.FragmentWork;
 import io.nyala.worker.ScanFileCodec;
@@ -88,13 +86,12 @@ final class StartEncoder {
         schedule.routeTables()
                 .forEach((fragmentId, table) ->
                         routeEncoders.add(new RouteEncoder(fragmentId, table, node -> getTally(fragmentId, node))));
-        if (request.snapshot().hasFeature(Feature.EXCHANGE_RELAYS)) {
-            schedule.consumerIds()
-                    .keySet()
-                    .forEach(fragmentId ->
-                            relayGroupsByFragmentId.put(fragmentId, RelayGroups.assignGroups(schedule, fragmentId)));
-            relayGroupsByFragmentId.values().removeIf(Map::isEmpty);
-        }
+
+        schedule.consumerIds()
+                .keySet()
+                .forEach(fragmentId ->
+                        relayGroupsByFragmentId.put(fragmentId, RelayGroups.assignGroups(schedule, fragmentId)));
+        relayGroupsByFragmentId.values().removeIf(Map::isEmpty);
     }
 
     /** Returns the files that node scans in a fragment, without the replicated ones. */
@@ -272,12 +269,8 @@ final class StartEncoder {
     }
 
     private ScanSpec.Builder createScanSpec(int scanId, List<ScanFile> files) {
-        ScanSpec.Builder scan = ScanSpec.newBuilder().setScanId(scanId);
-        if (request.snapshot().hasFeature(Feature.TAGGED_SCAN_FILES)) {
-            scan.setTaggedFiles(ScanFileCodec.encodeFiles(files));
-        } else {
-            scan.setFiles(FileListCodec.encodeFiles(files));
-        }
+        ScanSpec.Builder scan =
+                ScanSpec.newBuilder().setScanId(scanId).setTaggedFiles(ScanFileCodec.encodeFiles(files));
         int previousMappingId = -1;
         for (ScanFile file : files) {
             DeletionVector vector = file.deletionVector();

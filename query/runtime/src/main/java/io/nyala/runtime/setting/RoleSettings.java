@@ -3,13 +3,11 @@ package io.nyala.runtime.setting;
 import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.codec.BinaryReader;
 import io.nyala.metadata.codec.BinaryWriter;
 import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.format.Feature;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -25,25 +23,7 @@ public final class RoleSettings {
     private static final Set<Setting> SESSION_ONLY_SETTINGS =
             EnumSet.of(Setting.ROLE, Setting.LOAD_LABEL, Setting.TRANSACTION_ISOLATION, Setting.TRANSACTION_READ_ONLY);
 
-    /** A worker of an earlier release would refuse the sessions of a role that has one of these. */
-    private static final Map<Setting, Feature> FEATURES_BY_SETTING = Map.of(
-            Setting.DELETION_VECTORS, Feature.DELETION_VECTORS,
-            Setting.LOCK_RESERVATION_TIMEOUT, Feature.DELETION_VECTORS,
-            Setting.PRODUCER_ID, Feature.STREAMING_APPENDS,
-            Setting.PRODUCER_SEQUENCE, Feature.STREAMING_APPENDS,
-            Setting.USE_INDEXES, Feature.INDEXES,
-            Setting.USE_ROLLUPS, Feature.ROLLUPS);
-
     private RoleSettings() {}
-
-    /** Throws if a worker of the cluster may lack one of the settings of role. */
-    public static void checkFeatures(Role role, MetadataSnapshot snapshot) {
-        FEATURES_BY_SETTING.forEach((setting, feature) -> {
-            if (getValues(role).containsKey(setting.getSqlName())) {
-                snapshot.checkFeature(feature, "setting " + setting.getSqlName() + " for a role");
-            }
-        });
-    }
 
     /** Returns the values by setting name. */
     public static Map<String, String> getValues(Role role) {

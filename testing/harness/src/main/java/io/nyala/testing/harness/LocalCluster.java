@@ -11,6 +11,7 @@ import io.nyala.common.FileTrees;
 import io.nyala.common.PortReservation;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
+import io.nyala.metadata.format.FeatureLevel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -185,7 +186,9 @@ public final class LocalCluster implements AutoCloseable {
                 "the feature level has risen",
                 () -> isNew
                         || getCatalogNames().stream()
-                                .anyMatch(name -> readLog(name).contains("Raising the feature level")));
+                                .flatMap(name -> readLog(name).lines())
+                                .anyMatch(line -> line.matches(
+                                        ".*Raising the feature level from \\d+ to " + FeatureLevel.SUPPORTED)));
         return this;
     }
 

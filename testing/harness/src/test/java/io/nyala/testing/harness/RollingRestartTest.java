@@ -1,7 +1,6 @@
 package io.nyala.testing.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.cli.cluster.Ports;
 import io.nyala.common.PortReservation;
@@ -9,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
@@ -17,19 +15,20 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Restarts every node in turn, as docs/operations.md describes, while a client writes and reads on another worker. */
 @Timeout(600)
 class RollingRestartTest {
     private static final int WORKER_COUNT = 4;
     private static final int ROWS_PER_INSERT = 6;
+
+    private interface Check {
+        void run() throws SQLException;
+    }
 
     private final AtomicInteger insertCount = new AtomicInteger();
 
@@ -41,18 +40,11 @@ class RollingRestartTest {
         }
     }
 
-    /** The property lists bin/nyala of earlier releases, separated by colons. */
-    static Stream<String> listEarlierReleases() {
-        String commands = System.getProperty("nyala.earlierReleases", "");
-        Prerequisite.require(!commands.isEmpty(), "bin/test builds the earlier releases");
-        return Arrays.stream(commands.split(":", -1)).filter(command -> !command.isEmpty());
-    }
-
-    /** Each restart upgrades one node. */
-    @ParameterizedTest
-    @MethodSource("listEarlierReleases")
-    void upgradesFromAnEarlierRelease(String command, @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
-            throws Exception {
+    /** Each restart upgrades one node. The property names bin/nyala of the previous release. */
+    @Test
+    void upgradesFromThePreviousRelease(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
+        String command = System.getProperty("nyala.previousRelease", "");
+        Prerequisite.require(!command.isEmpty(), "bin/test builds the previous release");
         PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4);
         ProcessBuilder builder = new ProcessBuilder(
                         command,
@@ -69,24 +61,22 @@ class RollingRestartTest {
         String output = new String(start.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(start.waitFor()).as(output).isZero();
         try (LocalCluster cluster = LocalCluster.start(directory, ports, WORKER_COUNT, 3, 256L << 20, Map.of())) {
-            restartAllNodes(
-                    cluster,
-                    () -> assertThatThrownBy(() -> cluster.executeSql(
-                                    0, "ALTER TABLE events IMPORT FILES FROM 'none' (EXCLUDE_COLUMNS (id))"))
-                            .hasMessageContaining("excluding a column that the table has needs feature level"));
+            MixedReleaseQueries queries = new MixedReleaseQueries(cluster);
+            restartAllNodes(cluster, queries::checkAnswers);
             cluster.awaitFeatureLevel();
             restartUnderLoad(cluster, "worker-1", 1);
+            queries.checkAnswers();
         }
     }
 
-    /** @param checkAfterWorkers runs once the workers have restarted, and before any other node has */
-    private void restartAllNodes(LocalCluster cluster, Runnable checkAfterWorkers)
+    /** @param checkAfterWorker runs after the restart of each worker */
+    private void restartAllNodes(LocalCluster cluster, Check checkAfterWorker)
             throws SQLException, InterruptedException, ExecutionException {
         cluster.executeSql(0, "CREATE TABLE events (id bigint, part bigint) PARTITIONED BY (part)");
         for (int index = 0; index < WORKER_COUNT; index++) {
             restartUnderLoad(cluster, cluster.getWorkerNames().get(index), (index + 1) % WORKER_COUNT);
+            checkAfterWorker.run();
         }
-        checkAfterWorkers.run();
         restartUnderLoad(cluster, LocalCluster.HEALTH, 0);
         for (String name : cluster.getCatalogNames()) {
             restartUnderLoad(cluster, name, 0);

@@ -12,7 +12,6 @@ import io.nyala.metadata.access.Grant;
 import io.nyala.metadata.access.Privilege;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ColumnGrant;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.parser.ast.QualifiedName;
@@ -38,7 +37,6 @@ public record GrantCommand(Statement.GrantPrivileges grant) implements Command {
         Set<Privilege> privileges = resolvePrivileges();
         List<Integer> granteeIds = resolveGrantees(catalog);
         if (!grant.columnPrivileges().isEmpty()) {
-            catalog.getSnapshot().checkFeature(Feature.ROW_POLICIES, "a column privilege");
             if (grant.target() == Statement.GrantTarget.SCHEMA) {
                 throw new NyalaException(
                         SqlState.INVALID_GRANT_OPERATION, "column privileges are only valid for relations");

@@ -17,7 +17,6 @@ import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.RowPolicy;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
@@ -35,7 +34,6 @@ public final class PolicyStatements {
 
     public static CommandResult createPolicy(Statement.CreatePolicy create, StatementContext context) {
         context.checkWritable("CREATE POLICY");
-        context.getScope().getSnapshot().checkFeature(Feature.ROW_POLICIES, "CREATE POLICY");
         TableMetadata table = getOwnedTable(create.table(), context);
         Privilege command = create.command().equals("ALL") ? null : Privilege.valueOf(create.command());
         RowPolicy defaults = new RowPolicy(
@@ -79,8 +77,7 @@ public final class PolicyStatements {
                                     drop.ifExists(),
                                     createUndefinedError(table, drop.name()),
                                     List.of(DefinitionKey.ofObjectName(ObjectKind.POLICY, table.getId(), drop.name())),
-                                    table.isTemporary()
-                                            || !context.getScope().getSnapshot().hasFeature(Feature.ROW_POLICIES)));
+                                    table.isTemporary()));
         }
         return CommandResult.ofTag("DROP POLICY");
     }

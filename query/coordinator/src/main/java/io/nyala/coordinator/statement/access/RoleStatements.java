@@ -14,7 +14,6 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.authorization.RoleAttributes;
-import io.nyala.metadata.format.Feature;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.RoleLimit;
@@ -98,7 +97,6 @@ public final class RoleStatements {
         Role newRole;
         if (name != null && ExternalIdentity.isSettingName(name)) {
             catalog.checkSuperuser("change " + name);
-            catalog.getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, name);
             ExternalIdentity identity = ExternalIdentity.readFrom(role)
                     .withSetting(name, SettingStatements.joinValues(name, alter.values()));
             identity.checkNotMappedUser(role);
@@ -118,7 +116,6 @@ public final class RoleStatements {
             String text = SettingStatements.joinValues(name, alter.values());
             newRole =
                     limit.isPresent() ? limit.get().applyValue(role, text) : RoleSettings.applyValue(role, name, text);
-            RoleSettings.checkFeatures(newRole, catalog.getSnapshot());
         } else if (catalog.getRole().superuser()) {
             newRole = RoleLimit.QUERY_MEMORY.applyValue(
                     RoleLimit.CONCURRENT_QUERIES.applyValue(RoleSettings.removeValues(role), null), null);
@@ -165,7 +162,6 @@ public final class RoleStatements {
                 .withAdministrator(memberId, hasAdminOption)
                 .applyTo(group);
         if (!newGroup.equals(group)) {
-            context.getScope().getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, "WITH ADMIN OPTION");
             context.addChange(new Change.AlterRole(newGroup, group));
         }
     }
@@ -204,9 +200,6 @@ public final class RoleStatements {
                         ? oldAttributes.validUntilMicros()
                         : parseExpiry(options.validUntil(), context),
                 oldAttributes.administratorIds());
-        if (!attributes.equals(oldAttributes)) {
-            context.getScope().getSnapshot().checkFeature(Feature.ROLE_ATTRIBUTES, "this role option");
-        }
         Role newRole = new Role(
                 role.id(),
                 role.name(),

@@ -14,7 +14,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.authorization.RowSecurity;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.Schema;
 import io.nyala.metadata.relation.TableMetadata;
@@ -135,12 +134,10 @@ public record AlterRelationCommand(Statement.Alter alter) implements Command {
     }
 
     private static void setRowSecurity(StatementContext context, Relation relation, RowSecurity security) {
-        context.getScope().getSnapshot().checkFeature(Feature.ROW_POLICIES, "row-level security");
         context.addChange(security.createChange(CatalogView.toTable(relation)));
     }
 
     private static void setRetention(StatementContext context, TableMetadata table, @Nullable String intervalText) {
-        context.getScope().getSnapshot().checkFeature(Feature.STREAMING_APPENDS, "the option retention");
         ByteString value = ByteString.EMPTY;
         if (intervalText != null) {
             // A number without a unit would be read as seconds, and m as minutes where months may be meant.

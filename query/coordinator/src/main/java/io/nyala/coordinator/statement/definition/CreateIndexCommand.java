@@ -11,7 +11,6 @@ import io.nyala.coordinator.system.CatalogView;
 import io.nyala.execution.index.IndexLayout;
 import io.nyala.function.text.Utf8;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
@@ -45,8 +44,6 @@ public record CreateIndexCommand(Statement.CreateIndex create) implements Comman
                 .toList();
         if (table.isTemporary() || table.isExternal()) {
             sendNotice(context, "no index was created: a temporary or external table cannot have one");
-        } else if (!catalog.getSnapshot().hasFeature(Feature.INDEXES)) {
-            sendNotice(context, "no index was created: not all nodes have been upgraded");
         } else if (table.getStatistics().fileCount() > IndexCatalog.MAX_FILE_COUNT) {
             sendNotice(
                     context,

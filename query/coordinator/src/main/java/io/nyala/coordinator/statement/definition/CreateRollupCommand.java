@@ -12,7 +12,6 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.system.SnapshotScope;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.TableMetadata;
@@ -36,7 +35,6 @@ public record CreateRollupCommand(Statement.CreateRollup create) implements Comm
         }
         SnapshotScope scope = context.getScope();
         MetadataSnapshot snapshot = scope.getSnapshot();
-        snapshot.checkFeature(Feature.ROLLUPS, TAG);
         Analyzer.AnalyzedView view = scope.analyzer().analyzeView(create.query());
         if (!view.bindings().functionIdsByName().isEmpty()) {
             throw new NyalaException(SqlState.FEATURE_NOT_SUPPORTED, "the query of a rollup cannot call a SQL function")

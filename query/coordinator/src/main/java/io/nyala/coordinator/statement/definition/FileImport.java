@@ -12,7 +12,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.storage.FileImporter;
@@ -78,12 +77,6 @@ final class FileImport {
         checkImportsAreRecorded(table);
         ImportOptions options = createOptions(
                 action.isNewOnly() ? context.getScope().getSnapshot().getImportedFiles(table.getId()) : null);
-        if (options.coverage().listsAnyColumn(table.getColumns())) {
-            // A worker of release 0.5 would load that column from its files.
-            context.getScope()
-                    .getSnapshot()
-                    .checkFeature(Feature.EXCLUDED_TABLE_COLUMNS, "excluding a column that the table has");
-        }
         long writeId = context.getSession().getCatalogCalls().beginWrite(table.isTemporary());
         context.getTransaction().getOpenWrites().addWrite(writeId);
         ImportResult result =

@@ -19,7 +19,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.dependency.Dependents;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
@@ -44,7 +43,6 @@ public record FunctionCommand(Routine statement) implements Command {
             case Routine.DropFunction _ -> "DROP FUNCTION";
         };
         context.checkWritable(tag);
-        context.getScope().getSnapshot().checkFeature(Feature.CATALOG_OBJECTS, tag);
         switch (statement) {
             case Routine.CreateFunction create -> createFunction(context, create);
             case Routine.SetFunctionOwner alter -> setOwner(context, alter);

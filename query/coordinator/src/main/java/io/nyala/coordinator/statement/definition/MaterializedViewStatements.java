@@ -18,7 +18,6 @@ import io.nyala.metadata.column.Column;
 import io.nyala.metadata.dependency.FunctionCalls;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.format.Extensions;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
@@ -43,7 +42,6 @@ public final class MaterializedViewStatements {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED, "the query of a materialized view cannot have parameters");
         }
-        context.getScope().getSnapshot().checkFeature(Feature.MATERIALIZED_VIEWS, CREATE_TAG);
         if (Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
             return CommandResult.ofTag(CREATE_TAG);
         }

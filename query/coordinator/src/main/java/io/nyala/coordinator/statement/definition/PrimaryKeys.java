@@ -7,7 +7,6 @@ import io.nyala.coordinator.write.KeyChecker;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
 import io.nyala.parser.ast.AlterAction;
@@ -24,7 +23,6 @@ final class PrimaryKeys {
     private PrimaryKeys() {}
 
     static void addPrimaryKey(StatementContext context, TableMetadata table, AlterAction.AddPrimaryKey action) {
-        context.getScope().getSnapshot().checkFeature(Feature.PRIMARY_KEYS, "PRIMARY KEY");
         if (table.isExternal()) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED,

@@ -9,7 +9,6 @@ import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.format.Feature;
 import io.nyala.parser.ast.Statement;
 import io.nyala.runtime.setting.ResourceGroup;
 import java.util.List;
@@ -35,11 +34,6 @@ public record ResourceGroupCommand(Statement.ResourceGroupStatement statement) i
     private static CommandResult runChange(String tag, StatementContext context, Runnable change) {
         context.checkWritable(tag);
         context.getScope().catalog().checkSuperuser("manage resource groups");
-        if (!context.getScope().getSnapshot().hasFeature(Feature.RESOURCE_GROUPS)) {
-            throw new NyalaException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "resource groups are not available until every node has been upgraded");
-        }
         change.run();
         return CommandResult.ofTag(tag);
     }

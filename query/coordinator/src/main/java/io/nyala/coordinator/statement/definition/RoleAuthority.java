@@ -8,7 +8,6 @@ import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.RoleAttributes;
-import io.nyala.metadata.format.Feature;
 import java.util.List;
 
 /**
@@ -60,11 +59,10 @@ public record RoleAuthority(StatementContext context) {
 
     private void verifyAtCommit(DefinitionKey.Aspect aspect, Role role) {
         MetadataSnapshot committedSnapshot = context.getScope().committedSnapshot();
-        if (committedSnapshot.hasFeature(Feature.ROLE_ATTRIBUTES)) {
-            context.getTransaction()
-                    .getPendingChanges()
-                    .verifyKeys(committedSnapshot, List.of(DefinitionKey.ofObject(aspect, role.id())));
-        }
+
+        context.getTransaction()
+                .getPendingChanges()
+                .verifyKeys(committedSnapshot, List.of(DefinitionKey.ofObject(aspect, role.id())));
     }
 
     private static NyalaException createDeniedError(String action, String reason) {

@@ -8,7 +8,6 @@ import io.nyala.metadata.Change;
 import io.nyala.metadata.DefinitionKey;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.dependency.Dependents;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Schema;
@@ -67,9 +66,8 @@ final class TableObjects {
 
     private static void verifyKey(StatementContext context, DefinitionKey key) {
         MetadataSnapshot committedSnapshot = context.getScope().committedSnapshot();
-        if (committedSnapshot.hasFeature(Feature.DEPENDENT_KEYS)) {
-            context.getTransaction().getPendingChanges().verifyKeys(committedSnapshot, List.of(key));
-        }
+
+        context.getTransaction().getPendingChanges().verifyKeys(committedSnapshot, List.of(key));
     }
 
     static void dropObject(StatementContext context, ObjectKind kind, QualifiedName name, boolean ifExists) {

@@ -12,7 +12,6 @@ import io.nyala.external.table.RefreshState;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.format.Extension;
-import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
@@ -55,7 +54,6 @@ public record ExternalCommand(Statement.External statement) implements Command {
 
     private static CommandResult runAction(StatementContext context, String tag, Runnable action) {
         context.checkWritable(tag);
-        context.getScope().getSnapshot().checkFeature(Feature.EXTERNAL_TABLES, "an external table");
         action.run();
         return CommandResult.ofTag(tag);
     }
