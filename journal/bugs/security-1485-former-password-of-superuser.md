@@ -14,4 +14,11 @@ In run A the manual promises that a superuser logs in, to inspect the outage and
 | Accept a password only for some time after the last contact | The same removal for a longer outage, and the same leak until then |
 | Acknowledge a new password only once every worker has it | One stopped worker would block the change of a leaked password |
 
+**Narrowed in 0.7.** The claim that such a session cannot commit held only during the partition: it stayed open afterwards, as a superuser's. Now:
+
+- `StaleLoginCheck` keeps a request at the fence, and ends the session at once if the first verified snapshot has another password. A statement that waits at the same fence races with that.
+- A superuser's SQL login from beyond loopback needs verified metadata, unless the role has a stored `allow_stale_reads`. The web page stays open, since it reads only system tables and compares the password at each request.
+
+`MetadataVisibilityTest.sessionWithAFormerPasswordEndsWithTheOutage` and `AuthenticatorTest` cover these.
+
 **Test.** `MetadataVisibilityTest.cutOffWorkerRefusesTheFormerPasswordOfASuperuser`, an expected failure.

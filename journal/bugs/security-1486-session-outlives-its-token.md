@@ -1,14 +1,18 @@
-# security-1486: a session outlives its token (open)
+# security-1486: a session outlives its token
 
 **Found by** a model reviewer of the promises. The manual stated it as a limit.
 
 **Symptom.** A session of an external user keeps working after its token has expired, and after the provider has removed the user.
 
-**Why it stays.** A worker could end each session at its token's expiry, so this is a conflict of two promises and no impossibility.
-The protocol carries a credential only at the login. A user whom the provider has removed, and one whose client has a renewed token, therefore send the same messages on an open session. The worker verifies a token by the issuer's
-keys, which are equal for both too. It must end both sessions or neither.
+**Why 0.6 kept it.** The protocol carries a credential only at the login, so a removed user and one with a renewed token look the same. Ending both seemed to fail every pool, every long load,
+and all sessions in an outage of the provider. That overlooked that a drain already ends sessions without harm, and that the directory can be asked without the user's password.
 
-Ending both fails each pooled connection, transaction and load that lasts longer than a token, often minutes. It also ends all sessions during an outage of the provider. The manual of 0.5 promises the opposite of both.
-A setting for a maximum age of sessions would leave the choice to the operator. That is a feature, and was not built.
+**Fix.** A login comes with a `LoginCheck`, which a virtual thread of the connection repeats. When it fails, the connection ends with 57P01 as soon as it is idle outside a transaction. `nyala load` is one transaction.
+A web login runs the check at each request.
 
-**Test.** `SingleSignOnTest.sessionEndsWithItsToken`, an expected failure.
+- A token's session ends `external-session-grace` after the expiry. The default of 30 minutes is the lifetime of a connection in HikariCP, so such a pool sees no error.
+- A worker searches the directory once a minute for each user with a session. Only the answer that the entry is gone ends sessions; an outage does not.
+
+**What remains.** A transaction that never ends keeps its access. A locked account that still has its entry is not detected, since each server marks it differently.
+
+**Test.** `ExternalSessionTest.sessionEndsWithItsToken` and `sessionEndsWhenTheDirectoryRemovesItsUser`.

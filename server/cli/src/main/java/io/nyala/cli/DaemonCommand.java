@@ -42,7 +42,7 @@ final class DaemonCommand implements Callable<Integer> {
                 OptionSpec.Builder option = OptionSpec.builder("--" + setting.key())
                         .paramLabel(setting.valueLabel())
                         .type(String.class)
-                        .description(setting.getHelpText());
+                        .description(setting.getHelpText().replace("%", "%%"));
                 spec.addOption((setting.valueLabel().equals("BOOLEAN")
                                 ? option.arity("0..1").fallbackValue("true")
                                 : option)

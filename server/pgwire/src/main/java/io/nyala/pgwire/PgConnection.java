@@ -1,15 +1,19 @@
 package io.nyala.pgwire;
 
+import io.nyala.common.ErrorKind;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.SessionProvider;
+import io.nyala.coordinator.security.LoginCheck;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
@@ -38,6 +42,9 @@ final class PgConnection {
     private volatile @Nullable MessageQueue queue;
     private volatile @Nullable ClientSession session;
     private volatile boolean isShutdownRequested;
+
+    /** Not null once the login's credential has ended. */
+    private volatile @Nullable String loginEndReason;
 
     PgConnection(
             Socket plainSocket,
@@ -128,9 +135,8 @@ final class PgConnection {
     }
 
     /** The session's thread may be blocked in a write to a client that does not read, so this also closes the socket. */
-    private void terminateConnection() {
-        ConnectionException reason =
-                new ConnectionException(SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    private void terminateConnection(String message) {
+        ConnectionException reason = new ConnectionException(SqlState.ADMIN_SHUTDOWN, message);
         Optional.ofNullable(session).ifPresent(current -> current.cancelSession(reason));
         Optional.ofNullable(queue).ifPresent(messages -> messages.failQueue(reason));
         scheduleClose();
@@ -145,11 +151,20 @@ final class PgConnection {
         MessageQueue messages = new MessageQueue(receiver, readAheadTimer, writer::sendProbe, writer::sendCopyProbe);
         queue = messages;
         registry.acquireSessionPermit(login.role());
-        WireChannel channel =
-                new WireChannel(key.processId(), receiver, messages, writer, pauseCounter, this::terminateConnection);
+        WireChannel channel = new WireChannel(
+                key.processId(),
+                receiver,
+                messages,
+                writer,
+                pauseCounter,
+                () -> terminateConnection("terminating connection due to administrator command"));
+        CountDownLatch sessionEnd = new CountDownLatch(1);
         try (ClientSession openedSession =
                 sessionProvider.openSession(login.role().name(), login.parameters(), channel)) {
             session = openedSession;
+            if (!login.check().equals(LoginCheck.NONE)) {
+                Thread.ofVirtual().name("pgwire-login-check").start(() -> runLoginChecks(login.check(), sessionEnd));
+            }
             messageMemory.setTimeout(openedSession::getStatementTimeoutMillis);
             messages.startReading(openedSession::cancelSession);
             QueryProtocol protocol = new QueryProtocol(openedSession, writer, messageMemory);
@@ -162,7 +177,28 @@ final class PgConnection {
                         () -> handleMessages(message, messages, protocol), requestExecutor));
             }
         } finally {
+            sessionEnd.countDown();
             registry.releaseSessionPermit(login.role());
+        }
+    }
+
+    /** A credential that was valid at the login lets the open transaction finish. */
+    private void runLoginChecks(LoginCheck check, CountDownLatch sessionEnd) {
+        try {
+            Optional<Duration> delay = check.checkLogin();
+            while (delay.isPresent() && !sessionEnd.await(delay.get().toNanos(), TimeUnit.NANOSECONDS)) {
+                delay = check.checkLogin();
+            }
+        } catch (NyalaException e) {
+            String message = "terminating connection because " + e.getMessage();
+            if (e.hasKind(ErrorKind.WRONG_CREDENTIALS)) {
+                terminateConnection(message);
+            } else {
+                loginEndReason = message;
+                requestShutdown();
+            }
+        } catch (InterruptedException _) {
+            closeSocket();
         }
     }
 
@@ -185,7 +221,9 @@ final class PgConnection {
                         SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                         "terminating connection due to idle-in-transaction timeout")
                 : new ConnectionException(
-                        SqlState.ADMIN_SHUTDOWN, "terminating connection because the worker is stopping");
+                        SqlState.ADMIN_SHUTDOWN,
+                        Objects.requireNonNullElse(
+                                loginEndReason, "terminating connection because the worker is stopping"));
     }
 
     /** Handles messages until the client pauses or the worker may stop. Returns false after Terminate. */
@@ -195,6 +233,10 @@ final class PgConnection {
                 message = messages.pollMessage(THREAD_KEEP_ALIVE)) {
             if (message.getType() == 'X') {
                 return false;
+            }
+            String reason = loginEndReason;
+            if (reason != null && protocol.isIdle()) {
+                throw new ConnectionException(SqlState.ADMIN_SHUTDOWN, reason);
             }
             protocol.handleMessage(message);
             messageMemory.releaseMessage();

@@ -7,6 +7,7 @@ import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.Authenticator;
+import io.nyala.coordinator.security.LoginCheck;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.metadata.access.Role;
 import java.io.IOException;
@@ -47,7 +48,7 @@ final class StartupHandler {
     /** The client's first message after encryption is settled, and the socket that carries the rest. */
     record StartupRequest(Socket socket, int code, FrontendMessage message) {}
 
-    record Login(Role role, Map<String, String> parameters) {}
+    record Login(Role role, LoginCheck check, Map<String, String> parameters) {}
 
     private final @Nullable SSLContext tlsContext;
     private final Authenticator authenticator;
@@ -99,7 +100,7 @@ final class StartupHandler {
         }
         // The parsed parameters take 30 times the memory of the message, so a pending login keeps only the message.
         String userName = negotiateProtocol(request, writer);
-        Role role = authenticator.isExternalUser(userName)
+        Authenticator.Login login = authenticator.isExternalUser(userName)
                 ? runCleartextExchange(userName, request.socket(), writer)
                 : runScramExchange(userName, request.socket(), writer);
         writer.writeAuthentication(AUTHENTICATION_OK, "");
@@ -108,7 +109,7 @@ final class StartupHandler {
                 .keySet()
                 .removeIf(name ->
                         name.startsWith(PROTOCOL_OPTION_PREFIX) || name.equals("replication") || name.equals("user"));
-        return Optional.of(new Login(role, parameters));
+        return Optional.of(new Login(login.role(), login.check(), parameters));
     }
 
     /** Does not change the read position of startupMessage. */
@@ -143,7 +144,8 @@ final class StartupHandler {
         return userName;
     }
 
-    private Role runScramExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
+    private Authenticator.Login runScramExchange(String userName, Socket socket, MessageWriter writer)
+            throws IOException {
         MessageDecoder decoder = new MessageDecoder(socket.getInputStream());
         byte[] certificateHash = hashCertificate(socket);
         List<String> mechanismNames = certificateHash == null
@@ -166,16 +168,22 @@ final class StartupHandler {
                 verifier, mechanismName, certificateHash, clientFirst, ScramFunctions.nonce(24, random));
         String clientFinal = sendChallenge(exchange.getServerFirstMessage(), decoder, writer);
         Optional<String> serverFinal = exchange.verifyClientFinalMessage(clientFinal);
-        String clientHost = socket.getInetAddress().getHostAddress();
-        Role role = authenticator
-                .finishLogin(userName, clientHost, verifier, serverFinal.isPresent())
+        InetAddress address = socket.getInetAddress();
+        Authenticator.Login login = authenticator
+                .finishLogin(
+                        userName,
+                        address.getHostAddress(),
+                        !address.isLoopbackAddress(),
+                        verifier,
+                        serverFinal.isPresent())
                 .orElseThrow(() -> reportFailure(userName, socket));
         writer.writeAuthentication(AUTHENTICATION_SASL_FINAL, serverFinal.orElseThrow());
-        return role;
+        return login;
     }
 
     /** An identity provider needs the password or token itself. */
-    private Role runCleartextExchange(String userName, Socket socket, MessageWriter writer) throws IOException {
+    private Authenticator.Login runCleartextExchange(String userName, Socket socket, MessageWriter writer)
+            throws IOException {
         InetAddress address = socket.getInetAddress();
         try {
             return authenticator

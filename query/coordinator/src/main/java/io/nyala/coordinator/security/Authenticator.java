@@ -7,6 +7,7 @@ import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.MetadataService;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.metadata.authorization.ExternalIdentity;
 import io.nyala.metadata.authorization.RoleAttributes;
@@ -18,16 +19,20 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides the logins of SQL clients and of the web page. An unknown user is treated like a wrong password. Thread-safe. */
 public final class Authenticator {
     private static final Logger LOG = LoggerFactory.getLogger(Authenticator.class);
+
+    public record Login(Role role, LoginCheck check) {}
 
     private final MetadataService metadata;
     private final List<IdentityProvider> providers;
@@ -69,11 +74,16 @@ public final class Authenticator {
      * Returns the role if isPasswordValid and the role still has verifier, which a client may have obtained a minute
      * ago. Blocks for some seconds after repeated failures. Throws CANNOT_CONNECT_NOW if isPasswordValid is false and
      * verifier may be stale, whether or not the role exists.
+     *
+     * @param isRemoteSql whether the client is beyond loopback and can read tables, which a stale password of a superuser does not allow
      */
-    public Optional<Role> finishLogin(
-            String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
+    public Optional<Login> finishLogin(
+            String userName, String clientHost, boolean isRemoteSql, ScramVerifier verifier, boolean isPasswordValid) {
         return auditLogin(
-                userName, clientHost, "password", () -> decideLogin(userName, clientHost, verifier, isPasswordValid));
+                userName,
+                clientHost,
+                "password",
+                () -> decideLogin(userName, clientHost, isRemoteSql, verifier, isPasswordValid));
     }
 
     /** Whether an identity provider decides the login of userName. None can log in as a local role. */
@@ -92,7 +102,7 @@ public final class Authenticator {
      * @param isConnectionPrivate whether the credential travels only through TLS or on loopback
      * @param credentialReader asks the client for its password or token
      */
-    public Optional<Role> finishExternalLogin(
+    public Optional<Login> finishExternalLogin(
             String userName, String clientHost, boolean isConnectionPrivate, Supplier<String> credentialReader) {
         if (!isConnectionPrivate) {
             return auditLogin(userName, clientHost, "external", () -> {
@@ -123,17 +133,29 @@ public final class Authenticator {
 
     /** Returns the role named userName if it is an external user that can log in. Throws if StaleAccess refuses it. */
     public Optional<Role> findExternalRole(String userName) {
-        return findCurrentRole(userName)
+        return getSnapshotOfUser(userName)
+                .findRole(userName)
                 .filter(role ->
                         role.canLogin() && ExternalIdentity.readFrom(role).isExternalUser());
     }
 
     /** A user who may not log in gets the error and the delay of a wrong credential. */
-    private Role decideExternalLogin(IdentityProvider provider, String userName, String clientHost, String credential) {
+    private Login decideExternalLogin(
+            IdentityProvider provider, String userName, String clientHost, String credential) {
         try {
-            Predicate<String> isInGroup = provider.verifyCredential(userName, credential);
-            return new ExternalUsers(metadata, auditLog)
-                    .synchronizeRole(userName, clientHost, isInGroup, () -> delayReply(userName, clientHost, true));
+            // isExternalUser has passed the fence. GroupReport handles an entry that is added from here on.
+            Set<String> groupNames = metadata.getSnapshot().getRoles().stream()
+                    .flatMap(role -> ExternalIdentity.readFrom(role).groupNames().stream())
+                    .filter(provider::ownsGroup)
+                    .collect(Collectors.toSet());
+            IdentityProvider.Verification verification = provider.verifyCredential(userName, credential, groupNames);
+            Role role = new ExternalUsers(metadata, auditLog)
+                    .synchronizeRole(
+                            userName,
+                            clientHost,
+                            new GroupReport(groupNames, verification.groupNames()),
+                            () -> delayReply(userName, clientHost, true));
+            return new Login(role, verification.check());
         } catch (NyalaException e) {
             if (e.hasKind(ErrorKind.WRONG_CREDENTIALS)) {
                 delayReply(userName, clientHost, false);
@@ -148,14 +170,14 @@ public final class Authenticator {
     }
 
     /** Records the outcome of decision. A name that no role has is left out, since users sometimes type their password there. */
-    private Optional<Role> auditLogin(
-            String userName, String clientHost, String methodName, Supplier<Optional<Role>> decision) {
+    private Optional<Login> auditLogin(
+            String userName, String clientHost, String methodName, Supplier<Optional<Login>> decision) {
         AuditRecord.Builder record =
                 AuditRecord.newBuilder().setClientAddress(clientHost).setDetail(methodName);
-        Optional<Role> role = Optional.empty();
+        Optional<Login> login = Optional.empty();
         try {
-            role = decision.get();
-            return role;
+            login = decision.get();
+            return login;
         } catch (NyalaException e) {
             record.setDetail(QueryHistory.truncateText(methodName + ": " + e.getMessage()));
             throw e;
@@ -163,15 +185,27 @@ public final class Authenticator {
             metadata.getSnapshot()
                     .findRole(userName)
                     .ifPresent(_ -> record.setUserName(userName).setRoleName(userName));
-            auditLog.recordEvent(role.isPresent() ? AuditLog.Event.LOGIN : AuditLog.Event.FAILED_LOGIN, record);
+            auditLog.recordEvent(login.isPresent() ? AuditLog.Event.LOGIN : AuditLog.Event.FAILED_LOGIN, record);
         }
     }
 
-    private Optional<Role> decideLogin(
-            String userName, String clientHost, ScramVerifier verifier, boolean isPasswordValid) {
+    private Optional<Login> decideLogin(
+            String userName, String clientHost, boolean isRemoteSql, ScramVerifier verifier, boolean isPasswordValid) {
         delayReply(userName, clientHost, isPasswordValid);
         if (isPasswordValid) {
-            return findRole(userName, verifier);
+            Function<MetadataSnapshot, Optional<Role>> staleRoleFinder = snapshot ->
+                    snapshot.findRole(userName).filter(role -> !isRemoteSql || StaleAccess.hasStoredSetting(role));
+            if (!StaleAccess.isAllowed(staleRoleFinder.apply(metadata.getSnapshot()))) {
+                return findRole(Futures.awaitResult(metadata.getFencedSnapshot(0, false)), userName, verifier)
+                        .map(role -> new Login(role, LoginCheck.NONE));
+            }
+            LoginCheck check = new StaleLoginCheck(
+                    metadata, snapshot -> findRole(snapshot, userName, verifier).isPresent());
+            return findRole(
+                            Futures.awaitResult(StaleAccess.requestSnapshot(metadata, 0, staleRoleFinder)),
+                            userName,
+                            verifier)
+                    .map(role -> new Login(role, check));
         }
         if (!readVerifier(userName, false).equals(verifier)) {
             throw new NyalaException(
@@ -182,7 +216,11 @@ public final class Authenticator {
 
     /** Returns the role named userName if it can log in and its password has verifier. Throws if StaleAccess refuses it. */
     public Optional<Role> findRole(String userName, ScramVerifier verifier) {
-        return findCurrentRole(userName)
+        return findRole(getSnapshotOfUser(userName), userName, verifier);
+    }
+
+    private static Optional<Role> findRole(MetadataSnapshot snapshot, String userName, ScramVerifier verifier) {
+        return snapshot.findRole(userName)
                 .filter(Authenticator::canUsePassword)
                 .filter(role -> Optional.ofNullable(role.scramVerifier())
                         .flatMap(ScramVerifier::parseText)
@@ -197,9 +235,8 @@ public final class Authenticator {
         }
     }
 
-    private Optional<Role> findCurrentRole(String userName) {
-        return Futures.awaitResult(StaleAccess.requestSnapshot(metadata, 0, snapshot -> snapshot.findRole(userName)))
-                .findRole(userName);
+    private MetadataSnapshot getSnapshotOfUser(String userName) {
+        return Futures.awaitResult(StaleAccess.requestSnapshot(metadata, 0, snapshot -> snapshot.findRole(userName)));
     }
 
     private static boolean canUsePassword(Role role) {

@@ -33,12 +33,12 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
      *
      * @param admissionListener runs once it is known that the user may log in, before any change
      */
-    Role synchronizeRole(String userName, String clientHost, Predicate<String> isInGroup, Runnable admissionListener) {
+    Role synchronizeRole(String userName, String clientHost, GroupReport report, Runnable admissionListener) {
         long minVersion = 0;
         for (int attemptIndex = 0; attemptIndex < MAX_ATTEMPT_COUNT; attemptIndex++) {
             MetadataSnapshot snapshot = Futures.awaitResult(
                     StaleAccess.requestSnapshot(metadata, minVersion, candidate -> candidate.findRole(userName)));
-            SequencedMap<Change, AuditRecord.Builder> changes = listChanges(snapshot, userName, isInGroup);
+            SequencedMap<Change, AuditRecord.Builder> changes = listChanges(snapshot, userName, report);
             if (attemptIndex == 0) {
                 admissionListener.run();
             }
@@ -80,8 +80,11 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
     }
 
     private SequencedMap<Change, AuditRecord.Builder> listChanges(
-            MetadataSnapshot snapshot, String userName, Predicate<String> isInGroup) {
+            MetadataSnapshot snapshot, String userName, GroupReport report) {
         Map<Role, Boolean> expectedMemberships = new LinkedHashMap<>();
+        List<Integer> currentIds =
+                snapshot.findRole(userName).map(Role::memberOfIds).orElse(List.of());
+        Predicate<Role> isRestricted = GroupReport.findRestrictedRoles(snapshot);
         for (Role group : snapshot.getRoles()) {
             ExternalIdentity identity = ExternalIdentity.readFrom(group);
             if (!identity.groupNames().isEmpty()) {
@@ -89,7 +92,7 @@ record ExternalUsers(MetadataService metadata, AuditLog auditLog) {
                 expectedMemberships.put(
                         group,
                         !identity.isExternalUser()
-                                && identity.groupNames().stream().anyMatch(isInGroup));
+                                && report.decideMembership(group, currentIds.contains(group.id()), isRestricted));
             }
         }
         SequencedMap<Change, AuditRecord.Builder> changes = new LinkedHashMap<>();

@@ -28,9 +28,11 @@ public final class StaleAccess {
                         : metadata.getFencedSnapshot(minVersion, false));
     }
 
-    private static boolean isAllowed(Optional<Role> role) {
-        return role.isPresent()
-                && (role.get().superuser()
-                        || "on".equals(RoleSettings.getValues(role.get()).get(Setting.ALLOW_STALE_READS.getSqlName())));
+    static boolean hasStoredSetting(Role role) {
+        return "on".equals(RoleSettings.getValues(role).get(Setting.ALLOW_STALE_READS.getSqlName()));
+    }
+
+    static boolean isAllowed(Optional<Role> role) {
+        return role.isPresent() && (role.get().superuser() || hasStoredSetting(role.get()));
     }
 }

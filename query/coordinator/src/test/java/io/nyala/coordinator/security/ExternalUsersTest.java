@@ -13,6 +13,7 @@ import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.metadata.state.Snapshots;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +66,11 @@ class ExternalUsersTest {
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
         return new ExternalUsers(metadata, new AuditLog())
-                .synchronizeRole(USER.name(), "client", "staff"::equals, () -> applyChanges(List.of(concurrentChange)));
+                .synchronizeRole(
+                        USER.name(),
+                        "client",
+                        new GroupReport(Set.of("staff"), Set.of("staff")),
+                        () -> applyChanges(List.of(concurrentChange)));
     }
 
     private CommitResult applyChanges(List<?> changes) {

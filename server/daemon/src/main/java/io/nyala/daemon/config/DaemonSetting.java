@@ -249,6 +249,13 @@ public record DaemonSetting<T>(
             "groups",
             EnumSet.of(WORKER),
             "The claim that lists the user's groups.");
+    public static final DaemonSetting<Duration> EXTERNAL_SESSION_GRACE = define(
+            "external-session-grace",
+            "DURATION",
+            ValueParsers::parseDuration,
+            "30min",
+            EnumSet.of(WORKER),
+            "How long a session outlives its OIDC token. A removal from the LDAP directory ends it after this time or a minute, whichever is less.");
     public static final DaemonSetting<Path> IDENTITY_AUTHORITY_FILE = define(
             "identity-authority-file",
             "FILE",

@@ -1,38 +1,50 @@
 package io.nyala.daemon.identity;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.unboundid.ldap.sdk.DN;
 import com.unboundid.ldap.sdk.Filter;
 import com.unboundid.ldap.sdk.LDAPConnection;
 import com.unboundid.ldap.sdk.LDAPConnectionOptions;
 import com.unboundid.ldap.sdk.LDAPException;
+import com.unboundid.ldap.sdk.RDN;
 import com.unboundid.ldap.sdk.ResultCode;
 import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
-import com.unboundid.ldap.sdk.ServerSet;
-import com.unboundid.ldap.sdk.SingleServerSet;
-import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
+import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.IdentityProvider;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
-import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.SocketFactory;
+import java.util.stream.Gatherers;
 
-/** Verifies a password by searching the directory for the user's entry and binding as that. Each login has its own connection. */
+/** Verifies a password by searching the directory for the user's entry and binding as that. Thread-safe. */
 final class LdapDirectory implements IdentityProvider {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{(dn|user)}");
 
-    private final List<ServerSet> servers = new ArrayList<>();
+    /** Keeps the result of a search below the size limit of a server, which is 500 entries in OpenLDAP. */
+    private static final int GROUPS_PER_SEARCH = 100;
+
+    private static final long MIN_CHECK_INTERVAL_MILLIS = 1000;
+    private static final long MAX_CHECK_INTERVAL_MILLIS = 60_000;
+
+    private final LdapServers servers;
+    private final Duration checkInterval;
+
+    /** The sessions of one user share a search. A session asks ten times per checkInterval. */
+    private final LoadingCache<String, Boolean> isRemovedByUserName;
+
     private final String baseDn;
     private final String bindDn;
     private final String bindPassword;
@@ -40,23 +52,16 @@ final class LdapDirectory implements IdentityProvider {
     private final String groupFilter;
 
     LdapDirectory(Settings settings) {
-        LDAPConnectionOptions options = new LDAPConnectionOptions();
-        options.setConnectTimeoutMillis(IdentityProviders.TIMEOUT_MILLIS);
-        options.setResponseTimeoutMillis(IdentityProviders.TIMEOUT_MILLIS);
-        options.setUseSynchronousMode(true);
-        options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
-        SocketFactory tlsSockets = new TimeoutSocketFactory(IdentityProviders.createTlsSocketFactory(settings));
-        for (URI url : settings.getValue(DaemonSetting.LDAP_URLS)) {
-            boolean usesTls = IdentityProviders.requirePrivateUrl(url, "ldap", "an entry of ldap-urls")
-                    .getScheme()
-                    .equals("ldaps");
-            int defaultPort = usesTls ? 636 : 389;
-            servers.add(new SingleServerSet(
-                    url.getHost(),
-                    url.getPort() < 0 ? defaultPort : url.getPort(),
-                    usesTls ? tlsSockets : SocketFactory.getDefault(),
-                    options));
-        }
+        servers = new LdapServers(
+                settings.getValue(DaemonSetting.LDAP_URLS),
+                IdentityProviders.createTlsSocketFactory(settings),
+                LDAPConnectionOptions.DEFAULT_NAME_RESOLVER);
+        checkInterval = Duration.ofMillis(Math.clamp(
+                settings.getValue(DaemonSetting.EXTERNAL_SESSION_GRACE).toMillis(),
+                MIN_CHECK_INTERVAL_MILLIS,
+                MAX_CHECK_INTERVAL_MILLIS));
+        isRemovedByUserName =
+                Caffeine.newBuilder().expireAfterWrite(checkInterval).build(this::isUserRemoved);
         baseDn = settings.getValue(DaemonSetting.LDAP_BASE_DN);
         bindDn = settings.findValue(DaemonSetting.LDAP_BIND_DN).orElse("");
         bindPassword = bindDn.isEmpty() ? "" : settings.readSecretFile(DaemonSetting.LDAP_BIND_PASSWORD_FILE);
@@ -82,41 +87,74 @@ final class LdapDirectory implements IdentityProvider {
     }
 
     @Override
-    public Predicate<String> verifyCredential(String userName, String credential) {
+    public boolean ownsGroup(String groupName) {
+        return !OidcIssuer.isClaimValue(groupName);
+    }
+
+    @Override
+    public Verification verifyCredential(String userName, String credential, Set<String> groupNames) {
         // A bind without a password is anonymous, and succeeds.
         if (credential.isEmpty()) {
             throw new NyalaException(SqlState.INVALID_PASSWORD, "the password is empty");
         }
-        // FailoverServerSet would not skip a server that accepts the connection and then fails a request.
-        for (int serverIndex = 0; ; serverIndex++) {
-            try {
-                return verifyOnServer(servers.get(serverIndex), userName, credential);
-            } catch (LDAPException e) {
-                if (serverIndex == servers.size() - 1) {
-                    throw new NyalaException(
-                            SqlState.CANNOT_CONNECT_NOW,
-                            "the LDAP directory cannot verify logins: "
-                                    + e.getResultCode().getName(),
-                            e);
-                }
-            }
+        Set<String> matchingNames = servers.runOperation(connection -> {
+            connection.bind(bindDn, bindPassword);
+            String userDn = findUserDn(connection, userName);
+            Set<String> names = selectGroups(connection, createGroupFilter(userDn, userName), groupNames);
+            bindUser(connection, userDn, credential);
+            return names;
+        });
+        isRemovedByUserName.put(userName, false);
+        return new Verification(matchingNames, () -> checkUser(userName));
+    }
+
+    private Optional<Duration> checkUser(String userName) {
+        if (isRemovedByUserName.get(userName)) {
+            throw new NyalaException(SqlState.ADMIN_SHUTDOWN, "the LDAP directory no longer has the user");
+        }
+        return Optional.of(checkInterval.dividedBy(10));
+    }
+
+    /** An outage of the directory ends no session. */
+    private boolean isUserRemoved(String userName) {
+        try {
+            return servers.runOperation(connection -> {
+                connection.bind(bindDn, bindPassword);
+                findUserDn(connection, userName);
+                return false;
+            });
+        } catch (NyalaException e) {
+            return e.hasKind(ErrorKind.WRONG_CREDENTIALS);
         }
     }
 
-    private Predicate<String> verifyOnServer(ServerSet server, String userName, String credential)
+    /** Searches by the first component of each name, which is an attribute of its entry, since no standard filter tests the whole name. */
+    private Set<String> selectGroups(LDAPConnection connection, Filter memberFilter, Set<String> groupNames)
             throws LDAPException {
-        try (LDAPConnection connection = server.getConnection()) {
-            connection.bind(bindDn, bindPassword);
-            String userDn = findUserDn(connection, userName);
+        Set<String> matchingNames = new HashSet<>();
+        for (List<String> names : groupNames.stream()
+                .gather(Gatherers.windowFixed(GROUPS_PER_SEARCH))
+                .toList()) {
+            List<Filter> nameFilters = new ArrayList<>();
+            for (String name : names) {
+                RDN component = new DN(name).getRDN();
+                nameFilters.add(Filter.createEqualityFilter(
+                        component.getAttributeNames()[0], component.getByteArrayAttributeValues()[0]));
+            }
+            Filter filter = Filter.createANDFilter(memberFilter, Filter.createORFilter(nameFilters));
             Set<DN> groupDns = new HashSet<>();
             for (SearchResultEntry group : connection
-                    .search(baseDn, SearchScope.SUB, createGroupFilter(userDn, userName), SearchRequest.NO_ATTRIBUTES)
+                    .search(baseDn, SearchScope.SUB, filter, SearchRequest.NO_ATTRIBUTES)
                     .getSearchEntries()) {
                 groupDns.add(group.getParsedDN());
             }
-            bindUser(connection, userDn, credential);
-            return groupName -> containsDn(groupDns, groupName);
+            for (String name : names) {
+                if (groupDns.contains(new DN(name))) {
+                    matchingNames.add(name);
+                }
+            }
         }
+        return matchingNames;
     }
 
     /** The directory ignores case and spaces. Only one spelling may log in, or an entry could have many roles. */
@@ -153,14 +191,6 @@ final class LdapDirectory implements IdentityProvider {
                         SqlState.INVALID_PASSWORD, e.getResultCode().getName() + " for " + userDn, e);
             }
             throw e;
-        }
-    }
-
-    private static boolean containsDn(Set<DN> groupDns, String groupName) {
-        try {
-            return !groupName.startsWith(OidcIssuer.GROUP_PREFIX) && groupDns.contains(new DN(groupName));
-        } catch (LDAPException _) {
-            return false; // It names a group of the token issuer.
         }
     }
 }

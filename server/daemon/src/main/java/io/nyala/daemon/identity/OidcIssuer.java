@@ -26,19 +26,20 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
-import java.util.Collections;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies the signed tokens of one OpenID Connect issuer against its published keys, which are cached. Thread-safe. */
 final class OidcIssuer implements IdentityProvider {
     /** Marks an entry of external_groups as a value of the token's claim. */
-    static final String GROUP_PREFIX = "oidc:";
+    private static final String GROUP_PREFIX = "oidc:";
 
     /** Three parts in base64url, of which the first is a JSON object. */
     private static final Pattern TOKEN = Pattern.compile("e[wy][\\w-]{14,}\\.[\\w-]+\\.[\\w-]*");
@@ -48,10 +49,14 @@ final class OidcIssuer implements IdentityProvider {
     /** For so long, the last known keys verify tokens while the issuer is down. */
     private static final Duration OUTAGE_TOLERANCE = Duration.ofHours(8);
 
+    /** Bounds the effect of a change of the system clock. */
+    private static final Duration MAX_CHECK_INTERVAL = Duration.ofMinutes(1);
+
     private final URI issuer;
     private final String audience;
     private final String userClaim;
     private final String groupsClaim;
+    private final Duration sessionGrace;
     private final ResourceRetriever retriever;
 
     /** Null until a login has read the issuer's configuration. */
@@ -63,6 +68,7 @@ final class OidcIssuer implements IdentityProvider {
         audience = settings.getValue(DaemonSetting.OIDC_AUDIENCE);
         userClaim = settings.getValue(DaemonSetting.OIDC_USER_CLAIM);
         groupsClaim = settings.getValue(DaemonSetting.OIDC_GROUPS_CLAIM);
+        sessionGrace = settings.getValue(DaemonSetting.EXTERNAL_SESSION_GRACE);
         retriever = new DefaultResourceRetriever(
                 IdentityProviders.TIMEOUT_MILLIS,
                 IdentityProviders.TIMEOUT_MILLIS,
@@ -82,7 +88,17 @@ final class OidcIssuer implements IdentityProvider {
     }
 
     @Override
-    public Predicate<String> verifyCredential(String userName, String credential) {
+    public boolean ownsGroup(String groupName) {
+        return isClaimValue(groupName);
+    }
+
+    /** A distinguished name without GROUP_PREFIX is a group of the LDAP directory. */
+    static boolean isClaimValue(String groupName) {
+        return groupName.startsWith(GROUP_PREFIX) || !DN.isValidDN(groupName);
+    }
+
+    @Override
+    public Verification verifyCredential(String userName, String credential, Set<String> groupNames) {
         JWTClaimsSet claims = verifyToken(credential.strip());
         if (claims.getExpirationTime() == null) {
             // The library counts a JSON null as a required claim that is present.
@@ -93,12 +109,41 @@ final class OidcIssuer implements IdentityProvider {
         } else if (userClaim.equals("email") && "false".equals(String.valueOf(claims.getClaim("email_verified")))) {
             throw new NyalaException(SqlState.INVALID_PASSWORD, "the token's email address is not verified");
         }
-        Object groups = claims.getClaim(groupsClaim);
-        List<?> claimedNames = groups instanceof List<?> names ? names : Collections.singletonList(groups);
-        // A distinguished name without the prefix is a group of the LDAP directory.
-        return groupName -> groupName.startsWith(GROUP_PREFIX)
-                ? claimedNames.contains(groupName.substring(GROUP_PREFIX.length()))
-                : claimedNames.contains(groupName) && !DN.isValidDN(groupName);
+        Instant sessionEnd = claims.getExpirationTime()
+                .toInstant()
+                .plusSeconds(DefaultJWTClaimsVerifier.DEFAULT_MAX_CLOCK_SKEW_SECONDS)
+                .plus(sessionGrace);
+        return new Verification(selectGroups(claims, groupNames), () -> checkSessionEnd(sessionEnd));
+    }
+
+    /** Returns null if the token has no list of groups. Issuers send it only for a scope that the client has requested. */
+    private @Nullable Set<String> selectGroups(JWTClaimsSet claims, Set<String> groupNames) {
+        // Section 5.6.2 of OpenID Connect Core 1.0, and the form that Entra ID uses for tokens in URLs.
+        boolean isOverage =
+                (claims.getClaim("_claim_names") instanceof Map<?, ?> names && names.containsKey(groupsClaim))
+                        || (groupsClaim.equals("groups") && Boolean.TRUE.equals(claims.getClaim("hasgroups")));
+        if (isOverage && !groupNames.isEmpty()) {
+            throw new NyalaException(
+                    SqlState.INVALID_PASSWORD,
+                    "the token has an overage claim in place of " + groupsClaim
+                            + "; let the issuer send only the groups of this application");
+        }
+        Object claim = claims.getClaim(groupsClaim);
+        if (!((claim instanceof String name ? List.of(name) : claim) instanceof List<?> claimedNames)) {
+            return null;
+        }
+        return groupNames.stream()
+                .filter(name -> claimedNames.contains(
+                        name.startsWith(GROUP_PREFIX) ? name.substring(GROUP_PREFIX.length()) : name))
+                .collect(Collectors.toSet());
+    }
+
+    private static Optional<Duration> checkSessionEnd(Instant sessionEnd) {
+        Duration remainingTime = Duration.between(Instant.now(), sessionEnd);
+        if (!remainingTime.isPositive()) {
+            throw new NyalaException(SqlState.ADMIN_SHUTDOWN, "the token of the login has expired");
+        }
+        return Optional.of(remainingTime.compareTo(MAX_CHECK_INTERVAL) < 0 ? remainingTime : MAX_CHECK_INTERVAL);
     }
 
     private JWTClaimsSet verifyToken(String token) {

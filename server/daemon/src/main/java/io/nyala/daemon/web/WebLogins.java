@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.Authenticator;
+import io.nyala.coordinator.security.LoginCheck;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.proto.LoginRequest;
 import io.nyala.daemon.proto.WebUser;
@@ -32,7 +33,7 @@ final class WebLogins {
     private static final int TOKEN_BYTES = 32;
 
     /** @param verifier null for an external user */
-    private record Login(int roleId, @Nullable ScramVerifier verifier, Instant expiry) {}
+    private record Login(int roleId, @Nullable ScramVerifier verifier, Instant expiry, LoginCheck check) {}
 
     private final Authenticator authenticator;
     private final Supplier<NodeIdentity> localIdentity;
@@ -57,13 +58,16 @@ final class WebLogins {
         String userName = request.getUserName();
         String clientHost = request.getClientHost();
         ScramVerifier verifier = authenticator.isExternalUser(userName) ? null : authenticator.getVerifier(userName);
-        Optional<Role> outcome = verifier == null
+        Optional<Authenticator.Login> outcome = verifier == null
                 ? authenticator.finishExternalLogin(
                         userName, clientHost, isPathPrivate.test(clientHost), request::getPassword)
                 : authenticator.finishLogin(
-                        userName, clientHost, verifier, matchesPassword(verifier, request.getPassword()));
-        Role role =
+                        userName, clientHost, false, verifier, matchesPassword(verifier, request.getPassword()));
+        Authenticator.Login login =
                 outcome.orElseThrow(() -> new NyalaException(SqlState.INVALID_PASSWORD, "wrong user name or password"));
+        // getRole compares a password's verifier at each request.
+        LoginCheck check = verifier == null ? login.check() : LoginCheck.NONE;
+        Role role = login.role();
         byte[] token = new byte[TOKEN_BYTES];
         random.nextBytes(token);
         NodeIdentity identity = localIdentity.get();
@@ -74,7 +78,7 @@ final class WebLogins {
                 .setToken(ByteString.copyFrom(token))
                 .build();
         synchronized (this) {
-            logins.put(user, new Login(role.id(), verifier, Instant.now().plus(LOGIN_VALIDITY)));
+            logins.put(user, new Login(role.id(), verifier, Instant.now().plus(LOGIN_VALIDITY), check));
             if (logins.size() > MAX_LOGIN_COUNT) {
                 logins.pollFirstEntry();
             }
@@ -92,12 +96,22 @@ final class WebLogins {
         return findLogin(user)
                 .filter(login -> login.expiry().isAfter(Instant.now())
                         && user.getWorkerIncarnation() == localIdentity.get().incarnation())
+                .filter(WebLogins::hasValidCredential)
                 .flatMap(login -> (login.verifier() == null
                                 ? authenticator.findExternalRole(user.getUserName())
                                 : authenticator.findRole(user.getUserName(), login.verifier()))
                         .filter(role -> role.id() == login.roleId()))
                 .orElseThrow(
                         () -> new NyalaException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the login has ended"));
+    }
+
+    private static boolean hasValidCredential(Login login) {
+        try {
+            login.check().checkLogin();
+            return true;
+        } catch (NyalaException _) {
+            return false;
+        }
     }
 
     private synchronized Optional<Login> findLogin(WebUser user) {

@@ -7,103 +7,32 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.PlainJWT;
-import com.unboundid.ldap.listener.InMemoryDirectoryServer;
-import com.unboundid.ldap.listener.InMemoryDirectoryServerConfig;
-import com.unboundid.ldap.listener.InMemoryListenerConfig;
-import io.nyala.cli.certificate.CertificateAuthority;
 import io.nyala.coordinator.security.IdentityProvider;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
 import io.nyala.daemon.identity.IdentityProviders;
-import io.nyala.rpc.config.TlsConfig;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Logins through a directory server and a token issuer, which run in this process on loopback, with TLS. */
+/** Logins through a directory server and a token issuer. */
 @Timeout(240)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class SingleSignOnTest {
-    private static final String BASE_DN = "dc=freight";
-    private static final String ANALYSTS_DN = "cn=analysts," + BASE_DN;
-
-    private static InMemoryDirectoryServer directory;
-    private static TokenIssuer issuer;
-    private static Map<String, String> settings;
-    private static LocalCluster cluster;
-
-    @BeforeAll
-    static void startServers(@TempDir Path root) throws Exception {
-        TlsConfig tls = new CertificateAuthority(Files.createDirectory(root.resolve("tls")))
-                .issueCertificate("provider", List.of("127.0.0.1"), Duration.ofDays(1));
-        InMemoryDirectoryServerConfig config = new InMemoryDirectoryServerConfig(BASE_DN);
-        config.setSchema(null);
-        config.addAdditionalBindCredentials("cn=search", "search-password");
-        config.setListenerConfigs(InMemoryListenerConfig.createLDAPSConfig(
-                "ldaps",
-                InetAddress.getLoopbackAddress(),
-                0,
-                tls.createJdkServerContext().getServerSocketFactory(),
-                null));
-        directory = new InMemoryDirectoryServer(config);
-        directory.add("dn: " + BASE_DN, "objectClass: domain");
-        directory.add("dn: " + ANALYSTS_DN, "objectClass: groupOfNames");
-        directory.startListening();
-        issuer = new TokenIssuer(tls.createJdkServerContext());
-        settings = Map.of(
-                "ldap-urls",
-                "ldaps://127.0.0.1:" + directory.getListenPort(),
-                "ldap-base-dn",
-                BASE_DN,
-                "ldap-bind-dn",
-                "cn=search",
-                "ldap-bind-password-file",
-                Files.writeString(root.resolve("password"), "search-password\n").toString(),
-                "oidc-issuer",
-                issuer.getUrl(),
-                "oidc-audience",
-                TokenIssuer.AUDIENCE,
-                "identity-authority-file",
-                tls.authorityFile().toString(),
-                "audit-log-days",
-                "1",
-                "query-history-interval",
-                "300ms");
-        cluster = LocalCluster.start(root.resolve("cluster"), 2, 1, 512 << 20, settings)
-                .awaitFeatureLevel();
-        cluster.executeSql(0, """
-                CREATE ROLE analysts; ALTER ROLE analysts SET external_groups = 'CN=Analysts, DC=freight; analysts';
-                CREATE TABLE shipments AS SELECT 1 AS id; GRANT SELECT ON shipments TO analysts""");
-    }
-
-    @AfterAll
-    static void stopServers() {
-        cluster.close();
-        directory.close();
-        issuer.close();
-    }
-
+class SingleSignOnTest extends SingleSignOnTestBase {
     @Test
     void directoryGroupsDecideTheMappedMemberships() throws Exception {
         addUser("kim");
@@ -201,24 +130,6 @@ class SingleSignOnTest {
     }
 
     @Test
-    @KnownBug(id = "security-1486", failure = "the error of a query after the expiry")
-    void sessionEndsWithItsToken() throws Exception {
-        // With the 60 s by which clocks may differ, the token is valid for 20 s.
-        String token = issuer.signToken(issuer.createClaims("departed", "analysts")
-                .claim("exp", Instant.now().getEpochSecond() - 40));
-        try (Connection session = logIn("departed", token)) {
-            Await.waitUntil(
-                    "the token has expired",
-                    () -> catchThrowable(() -> logIn("departed", token).close()) != null);
-            assertRefused("departed", token, "28P01");
-
-            assertThat(catchThrowable(() -> executeSql(session, "TABLE shipments")))
-                    .as("the error of a query after the expiry")
-                    .isNotNull();
-        }
-    }
-
-    @Test
     void mappedRoleReachesNoMemberOfAnExternalUser() throws Exception {
         cluster.executeSql(0, "CREATE USER desk CREATEROLE PASSWORD 'local'");
         try (Connection desk = logIn("desk", "local");
@@ -288,13 +199,18 @@ class SingleSignOnTest {
         waitForAuditDetail("\"dn1\" is in no group");
         cluster.executeSql(
                 0, "CREATE ROLE claimed; ALTER ROLE claimed SET external_groups = 'oidc:" + ANALYSTS_DN + "'");
-        addUser("dn2");
-        changeGroup("add", "dn2");
+        for (String userName : List.of("dn2", "dn3")) {
+            addUser(userName);
+            changeGroup("add", userName);
+        }
         String sql = "SELECT pg_has_role('analysts', 'member'), pg_has_role('claimed', 'member')";
         try (Connection connection = logIn("dn2", issuer.signToken(issuer.createClaims("dn2", ANALYSTS_DN)))) {
             assertThat(executeSql(connection, sql)).containsExactly(List.of("f", "t"));
         }
         try (Connection connection = logIn("dn2", "password-of-dn2")) {
+            assertThat(executeSql(connection, sql)).containsExactly(List.of("t", "t"));
+        }
+        try (Connection connection = logIn("dn3", "password-of-dn3")) {
             assertThat(executeSql(connection, sql)).containsExactly(List.of("t", "f"));
         }
     }
@@ -311,8 +227,9 @@ class SingleSignOnTest {
                             .formatted(silentServer.getLocalPort(), settings.get("ldap-urls")));
             IdentityProvider provider = IdentityProviders.createProviders(Settings.load(NodeRole.WORKER, null, flags))
                     .getLast();
-            assertThat(provider.verifyCredential("failover", "password-of-failover"))
-                    .accepts(ANALYSTS_DN);
+            assertThat(provider.verifyCredential("failover", "password-of-failover", Set.of(ANALYSTS_DN))
+                            .groupNames())
+                    .containsExactly(ANALYSTS_DN);
         }
     }
 
@@ -324,7 +241,8 @@ class SingleSignOnTest {
                 issuer.createClaims("kim"),
                 new RSAKey.Builder(TokenIssuer.generateKey()).keyID("retired").build());
         for (int attemptIndex = 0; attemptIndex < 4; attemptIndex++) {
-            assertThatThrownBy(() -> provider.verifyCredential("kim", token)).hasMessageContaining("no matching key");
+            assertThatThrownBy(() -> provider.verifyCredential("kim", token, Set.of()))
+                    .hasMessageContaining("no matching key");
         }
     }
 
@@ -337,7 +255,7 @@ class SingleSignOnTest {
                 .getFirst();
         String token = issuer.signToken(issuer.createClaims("kim").issuer(aliasUrl));
 
-        assertThatThrownBy(() -> provider.verifyCredential("kim", token))
+        assertThatThrownBy(() -> provider.verifyCredential("kim", token, Set.of()))
                 .hasStackTraceContaining("names the issuer " + issuer.getUrl());
     }
 
@@ -401,7 +319,7 @@ class SingleSignOnTest {
         String token = issuer.signToken(issuer.createClaims("kim"));
         assertThat(providers)
                 .hasSize(2)
-                .allSatisfy(provider -> assertThatThrownBy(() -> provider.verifyCredential("kim", token))
+                .allSatisfy(provider -> assertThatThrownBy(() -> provider.verifyCredential("kim", token, Set.of()))
                         .hasStackTraceContaining("SSLHandshakeException"));
 
         // The constructors only parse these URLs.
@@ -436,38 +354,5 @@ class SingleSignOnTest {
         cluster.startNodes("worker-2");
         assertRefused("late", token, "57P03");
         assertThat(cluster.executeSql(1, "TABLE shipments")).hasSize(1);
-    }
-
-    private static void waitForAuditDetail(String text) {
-        Await.waitUntil(
-                "the audit log has " + text,
-                () -> !cluster.executeSql(0, "SELECT FROM system.audit_log WHERE strpos(detail, '" + text + "') > 0")
-                        .isEmpty());
-    }
-
-    private static void addUser(String userName) throws Exception {
-        directory.add(
-                "dn: uid=" + userName + "," + BASE_DN,
-                "objectClass: person",
-                "uid: " + userName,
-                "userPassword: password-of-" + userName);
-    }
-
-    private static void changeGroup(String operation, String userName) throws Exception {
-        directory.modify(
-                "dn: " + ANALYSTS_DN,
-                "changetype: modify",
-                operation + ": member",
-                "member: uid=" + userName + "," + BASE_DN);
-    }
-
-    private static Connection logIn(String userName, String credential) throws SQLException {
-        return DriverManager.getConnection(cluster.getJdbcUrl(1), userName, credential);
-    }
-
-    private static void assertRefused(String userName, String credential, String expectedSqlState) {
-        assertThatThrownBy(() -> logIn(userName, credential).close())
-                .as(userName)
-                .hasFieldOrPropertyWithValue("SQLState", expectedSqlState);
     }
 }

@@ -256,6 +256,26 @@ class MetadataVisibilityTest {
                 .isNotNull();
     }
 
+    @Test
+    void sessionWithAFormerPasswordEndsWithTheOutage() throws SQLException {
+        cluster.executeSql(
+                0,
+                "CREATE ROLE changed SUPERUSER LOGIN PASSWORD 'old'; CREATE ROLE kept SUPERUSER LOGIN PASSWORD 'old'");
+        DriverManager.getConnection(cluster.getJdbcUrl(0), "changed", "old").close();
+        cluster.stopNodes("worker-1");
+        cluster.executeSql(1, "ALTER ROLE changed PASSWORD 'new'");
+        cluster.killNodes("catalog-1", "worker-2", "worker-3", "worker-4");
+        cluster.startNodes("worker-1");
+
+        try (Connection changed = DriverManager.getConnection(cluster.getJdbcUrl(0), "changed", "old");
+                Connection kept = DriverManager.getConnection(cluster.getJdbcUrl(0), "kept", "old")) {
+            cluster.startNodes("catalog-1", "worker-2", "worker-3", "worker-4");
+
+            Await.waitUntil("the session has ended", () -> !changed.isValid(0));
+            assertThat(LocalCluster.executeSql(kept, "SELECT current_user")).containsExactly(List.of("kept"));
+        }
+    }
+
     private double measureReceivedBytes(String sql) throws SQLException {
         try (Connection connection = cluster.openConnection(0)) {
             waitUntilApplied(readVersion(connection));
