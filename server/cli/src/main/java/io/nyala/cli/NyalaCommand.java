@@ -1,5 +1,7 @@
 package io.nyala.cli;
 
+import java.nio.file.Path;
+import io.nyala.common.LocalPaths;
 import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
@@ -71,9 +73,18 @@ public final class NyalaCommand {
             commandLine.addSubcommand(DaemonCommand.createSpec(role));
         }
         return commandLine
+                .registerConverter(Path.class, NyalaCommand::convertPath)
                 .setExpandAtFiles(false)
                 .setUsageHelpAutoWidth(true)
                 .setExecutionExceptionHandler((error, failedCommand, _) -> reportError(error, failedCommand.getErr()));
+    }
+
+    private static Path convertPath(String text) {
+        try {
+            return LocalPaths.parsePath(text);
+        } catch (NyalaException e) {
+            throw new CommandLine.TypeConversionException(e.getMessage());
+        }
     }
 
     /** Prints one line for a mistake of the user or a failure of the environment, and a stack trace only for a bug. */

@@ -2,6 +2,7 @@ package io.nyala.cli.connection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.nyala.common.LocalPaths;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.net.URI;
@@ -111,10 +112,10 @@ public final class ConnectionOptions {
             properties.setProperty(
                     "sslcrl", defaultDirectory.resolve("root.crl").toString());
         }
-        if (!Files.exists(Path.of(properties.getProperty("sslcrl")))) {
+        if (!Files.exists(LocalPaths.parsePath(properties.getProperty("sslcrl")))) {
             properties.remove("sslcrl");
         }
-        if (Files.exists(Path.of(properties.getProperty("sslrootcert")))) {
+        if (Files.exists(LocalPaths.parsePath(properties.getProperty("sslrootcert")))) {
             properties.setProperty("sslfactory", VerifyingSocketFactory.class.getName());
         }
     }

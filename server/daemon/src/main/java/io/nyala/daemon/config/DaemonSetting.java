@@ -4,6 +4,7 @@ import static io.nyala.daemon.config.NodeRole.CATALOG;
 import static io.nyala.daemon.config.NodeRole.HEALTH;
 import static io.nyala.daemon.config.NodeRole.WORKER;
 
+import io.nyala.common.LocalPaths;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.rpc.NodeAddress;
 import java.net.URI;
@@ -43,7 +44,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> DATA_DIRECTORY = define(
             "data-directory",
             "DIRECTORY",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(WORKER, CATALOG),
             "Where the node keeps its state. Required.");
@@ -57,7 +58,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> IMPORT_DIRECTORY = define(
             "import-directory",
             "DIRECTORY",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(WORKER),
             "The only directory that IMPORT FILES reads. MOVE copies its files unless it is on the file system of a storage directory. Default: import in data-directory.");
@@ -110,14 +111,14 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> SECRET_FILE = define(
             "secret-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             ALL,
             "A file with the cluster secret: at least 16 characters, the same on every node. Required.");
     public static final DaemonSetting<Path> METRICS_TOKEN_FILE = define(
             "metrics-token-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(WORKER),
             "A file with the bearer token that /metrics requires for the counters of work once a view hides rows from a role.");
@@ -138,7 +139,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = define(
             "admin-password-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(CATALOG),
             "A file with the first password of the role admin. Required when bootstrap creates the catalog.");
@@ -166,21 +167,21 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> TLS_CERTIFICATE_FILE = define(
             "tls-certificate-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             ALL,
             "The node's certificate chain in PEM format, valid for advertised-host. Required with TLS.");
     public static final DaemonSetting<Path> TLS_KEY_FILE = define(
             "tls-key-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             ALL,
             "The node's RSA or ECDSA private key in PKCS #8 PEM format. Required with TLS.");
     public static final DaemonSetting<Path> TLS_AUTHORITY_FILE = define(
             "tls-authority-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             ALL,
             "The certificates, in PEM format, that sign those of all nodes. Required with TLS.");
@@ -206,7 +207,7 @@ public record DaemonSetting<T>(
             EnumSet.of(WORKER),
             "The account that searches the directory. Default: anonymous.");
     public static final DaemonSetting<Path> LDAP_BIND_PASSWORD_FILE = define(
-            "ldap-bind-password-file", "FILE", Path::of, null, EnumSet.of(WORKER), "The password of ldap-bind-dn.");
+            "ldap-bind-password-file", "FILE", LocalPaths::parsePath, null, EnumSet.of(WORKER), "The password of ldap-bind-dn.");
     public static final DaemonSetting<String> LDAP_USER_ATTRIBUTE = define(
             "ldap-user-attribute",
             "NAME",
@@ -259,7 +260,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> IDENTITY_AUTHORITY_FILE = define(
             "identity-authority-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(WORKER),
             "The certificates, in PEM format, that sign those of the directory and the issuer. Default: the JDK's.");
@@ -287,7 +288,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> SPILL_DIRECTORY = define(
             "spill-directory",
             "DIRECTORY",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(WORKER),
             "Where queries write the operator state that does not fit query-memory. Default: spill in each storage directory.");
@@ -343,7 +344,7 @@ public record DaemonSetting<T>(
     public static final DaemonSetting<Path> EXTERNAL_CONNECTIONS_FILE = define(
             "external-connections-file",
             "FILE",
-            Path::of,
+            LocalPaths::parsePath,
             null,
             EnumSet.of(WORKER),
             "A file with the endpoints and credentials of S3 stores and Iceberg catalogs. Default: none.");

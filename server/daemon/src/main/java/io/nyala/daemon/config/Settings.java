@@ -126,7 +126,7 @@ public final class Settings {
             try {
                 var _ = setting.get().parser().apply(value);
                 values.put(key, value);
-            } catch (IllegalArgumentException e) {
+            } catch (IllegalArgumentException | NyalaException e) {
                 errors.add("%s: invalid value \"%s\" for %s: %s".formatted(source, value, key, e.getMessage()));
             }
         }

@@ -1,5 +1,6 @@
 package io.nyala.daemon.config;
 
+import io.nyala.common.LocalPaths;
 import io.nyala.rpc.NodeAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -102,7 +103,7 @@ public final class ValueParsers {
         List<String> names =
                 Arrays.stream(text.split(",", -1)).map(String::strip).toList();
         List<Path> paths = names.stream()
-                .map(name -> Path.of(name).toAbsolutePath().normalize())
+                .map(name -> LocalPaths.parsePath(name).toAbsolutePath().normalize())
                 .toList();
         if (names.contains("")) {
             throw new IllegalArgumentException("a directory name is empty");

@@ -110,4 +110,14 @@ class SettingsTest {
     private Path writeFile(String content) throws IOException {
         return Files.writeString(directory.resolve("nyala.conf"), content);
     }
+
+    @Test
+    void everyPathSettingRefusesAUrl() {
+        assertThat(DaemonSetting.getSettings())
+                .filteredOn(setting -> setting.valueLabel().matches("(FILE|DIRECTORY).*"))
+                .contains(DaemonSetting.DATA_DIRECTORY, DaemonSetting.STORAGE_DIRECTORIES)
+                .allSatisfy(setting -> assertThatThrownBy(() -> Settings.load(
+                                setting.roles().iterator().next(), null, Map.of(setting.key(), "s3://bucket/a")))
+                        .hasMessageContaining(setting.key() + ": expected a local path"));
+    }
 }
