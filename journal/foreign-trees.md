@@ -67,7 +67,7 @@ no footer key and is not DuckDB's, unless a bound is not UTF-8. A binary value t
 | `INT96` without a zone key from Impala, which is local time | The same from Spark or an old Hive, which is UTC | Stores the value as it is |
 | A Hive file that another program has rewritten as `INT64` | A file that was written with those times | The same |
 | Iceberg files without the footer key, renamed without their UUIDs | Ordinary files with field ids | Loads them |
-| Delta or Hudi files that were copied without their log and markers, or whose log is on a skipped worker | Spark's plain output | Loads them; a skipped worker gives a warning |
+| Hudi files, and [some of Delta Lake](bugs/lake-1484-table-files-without-their-log.md), that were copied without their log and markers, or whose log is on a skipped worker | Spark's plain output | Loads them; a skipped worker gives a warning |
 | A Hive partition's only base, from an aborted overwrite | A committed one | Loads it |
 | A CSV file that is still being written under its final name | A complete one | Loads it |
 | An empty `000001_0` whose copy has not begun | A part without rows | Skips it; `IMPORT NEW FILES` finds it later |

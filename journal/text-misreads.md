@@ -45,6 +45,8 @@ It names the first value outside the most common syntax, if such values are at m
 
 ## What no evidence tells apart
 
+[lake-1483](bugs/lake-1483-text-without-a-header.md) later found evidence for most headers and totals.
+
 - A single file of only text whose first record does not recur, with or without a header. Also parts whose first records mostly agree.
 - A literal `"Nordic"` and the quoted `Nordic`. Also literal quotes in a file of one column, which has no field count to compare.
 - A row of totals whose label is in a text column, and a data row.

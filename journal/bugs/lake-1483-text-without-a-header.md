@@ -1,18 +1,39 @@
-# lake-1483: some text files have two readings (open)
+# lake-1483: records of a CSV file that are no data (mostly fixed)
 
-**Found by** model testers of the loader. [text-misreads.md](../text-misreads.md) has the cases that are refused, and lists the others.
+**Found by** model testers of the loader. [text-misreads.md](../text-misreads.md) has the earlier cases.
 
-**Symptom.** `nyala load --create` of a single file of only text, without a header and without `--no-header`, stores its first record as the column names.
+**Symptom.** Under default settings `nyala load` stored the second header of a concatenation, psql's `(3 rows)` and a line of dashes as rows. A row of totals doubled every sum.
+With `--create`, a single file of only text lost its first record to the column names.
 
-**Why no fix exists.** These three lines are the export of three people without a header, and also that of two rows under the column names `anna` and `berlin`:
+**Wrong guess.** This was called unfixable, since `anna,berlin` above `kim,oslo` is a valid file with and without a header. No rule can choose the reading, but the loader's own rule is that two
+readings are an error. The question is only which files have enough evidence for one.
 
-```csv
-anna,berlin
-kim,oslo
-lee,turku
-```
+## Headers above only text
 
-The loader gets the same bytes and options in both cases, and the right results have three rows and two. Any rule is wrong for one. Refusing both refuses every such file with a real header, such as `name,city`,
-which the manual loads without an option: only the meaning of the words differs. Each other case of the list is such a pair of writers with equal bytes.
+| Option | Result |
+|---|---|
+| Always require `--header` | Refuses `name,city`, the most ordinary file |
+| Warn | The first record is still lost |
+| **Require it unless `HeaderEvidence` confirms the header** | Chosen |
 
-**Test.** `LoadTextTest.keepsTheFirstRecordOfTextWithoutAHeader`, an expected failure.
+The evidence is a common column name (`city`, `customer_id`), words above a column whose values mostly have digits, or lower-case identifiers above a column of capitalized values.
+`Vorname,Ort` above names and towns has none, and needs the option.
+
+## Repeated headers, dashes and row counts
+
+`CsvReportLines` tests every record of every load, after a test of its first field. A header in another order, or other names after a byte order mark, is never skipped, since the records
+after it would go to the wrong columns. Single dashes are a placeholder for missing values, and pass.
+
+## Totals
+
+The upload sums each column's numbers, so the check needs no second read; only `--totals skip` reads the file once more. The first and the last record are candidates.
+
+Equality with the sum alone refuses the ids 1, 2, 3. So a record needs either a word for "total" and one sum within rounding, or a score: the matching significant digits, plus up to 3 for many
+addends of one sign, plus 1 for an empty text field, minus 2 if another number does not match. The threshold is 3 plus the decimal logarithm of the number of files, since a tree of thousands of small parts has coincidences.
+A labelled record with half of the sum shows subtotals, which are not skipped. The weights are estimates, and were not fitted to a collection of files.
+
+## What remains
+
+A word list that starts with `address`; subtotals without a grand total; `1500, 2500, 3000, 7000` under an unknown label; averages; a translated row count in a file of one column.
+
+**Tests.** `LoadReportRowsTest` and `LoadTextTest.keepsTheFirstRecordOfTextWithoutAHeader`; their 23 refusals failed before. `keepsAFirstRecordThatHasACommonColumnName` is the expected failure.

@@ -1,7 +1,5 @@
 package io.nyala.cli;
 
-import java.nio.file.Path;
-import io.nyala.common.LocalPaths;
 import io.nyala.cli.backup.BackupCommand;
 import io.nyala.cli.certificate.CertificateCommand;
 import io.nyala.cli.cluster.ClusterCommand;
@@ -9,6 +7,7 @@ import io.nyala.cli.demo.DemoCommand;
 import io.nyala.cli.export.ExportCommand;
 import io.nyala.cli.load.LoadCommand;
 import io.nyala.cli.sql.SqlCommand;
+import io.nyala.common.LocalPaths;
 import io.nyala.common.NyalaException;
 import io.nyala.common.Release;
 import io.nyala.daemon.config.NodeRole;
@@ -21,6 +20,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Objects;

@@ -42,8 +42,9 @@ class PathArgumentTest {
         return Stream.concat(
                 command.getCommandSpec().args().stream()
                         .filter(argument -> List.of(argument.auxiliaryTypes()).contains(Path.class))
-                        .map(argument ->
-                                argument instanceof OptionSpec option ? List.of(option.longestName(), value) : List.of(value)),
+                        .map(argument -> argument instanceof OptionSpec option
+                                ? List.of(option.longestName(), value)
+                                : List.of(value)),
                 command.getSubcommands().entrySet().stream()
                         .flatMap(entry -> streamCommandLines(entry.getValue(), value)
                                 .map(arguments -> Stream.concat(Stream.of(entry.getKey()), arguments.stream())

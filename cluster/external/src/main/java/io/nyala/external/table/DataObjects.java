@@ -6,6 +6,7 @@ import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.parquet.ByteRange;
+import io.nyala.storage.importing.DeltaFileNames;
 import io.nyala.storage.importing.ListedTree;
 import io.nyala.storage.importing.SourceTree;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** Lists the data files of a tree in a store, by the rules of an import. */
 final class DataObjects {
@@ -58,6 +60,15 @@ final class DataObjects {
                 .map(objectsByUrl::get)
                 .filter(object -> object.sizeBytes() > 0)
                 .toList();
+        if (!areAllFilesCurrent) {
+            // The marker of a table is outside the listing if root is one of its partitions.
+            Predicate<String> markerTest = url -> url.startsWith(root.toString())
+                    ? objectsByUrl.containsKey(url)
+                    : stores.isAllowed(ObjectUrl.parseUrl(url))
+                            && stores.findObject(ObjectUrl.parseUrl(url)).isPresent();
+            DeltaFileNames.checkTree(
+                    dataObjects.stream().map(object -> object.url().toString()), markerTest);
+        }
         stores.checkLinkTargets(root, dataObjects);
         return dataObjects;
     }

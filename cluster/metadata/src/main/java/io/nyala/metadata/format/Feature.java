@@ -39,7 +39,9 @@ public enum Feature {
     /** A waiter that changes its queued lock request keeps its position. */
     STABLE_LOCK_QUEUE(7),
     /** A new file is committed without a holder that has been removed, if two others remain. */
-    OMITTED_REMOVED_HOLDERS(7);
+    OMITTED_REMOVED_HOLDERS(7),
+    /** An import's listing names the files _SUCCESS, which tell Spark's plain output from a Delta Lake table. */
+    SUCCESS_MARKER_LISTINGS(8);
 
     private final int level;
 

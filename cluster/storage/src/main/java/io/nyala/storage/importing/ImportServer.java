@@ -30,6 +30,7 @@ import io.nyala.storage.proto.TakeSourcesRequest;
 import io.nyala.storage.transfer.ClusterServices;
 import io.nyala.storage.transfer.ReplicaCopier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -130,6 +131,9 @@ public final class ImportServer {
                     .addAllKnownWorkerNames(
                             TreeListing.hashNames(knownNames) == request.getWorkerNamesHash() ? List.of() : knownNames)
                     .addAllWarnings(warnings)
+                    .addAllSuccessMarkerPaths(DeltaFileNames.listMarkerPaths(request.getPath() + "/").stream()
+                            .filter(path -> !path.startsWith("/") && Files.exists(importDirectory.resolve(path)))
+                            .toList())
                     .build();
         } catch (NyalaException e) {
             throw StorageErrors.addFileName(request.getPath(), e);
@@ -192,6 +196,7 @@ public final class ImportServer {
                     .addAllEntries(List.of(entries))
                     .addAllCommitMarkers(listing.markers())
                     .addAllHiveBasePaths(listing.hiveBasePaths())
+                    .addAllSuccessMarkerPaths(listing.successMarkerPaths())
                     .addAllFooters(
                             request.getIncludesFooters() ? sampleFooters(files, pathFormatter, client) : List.of())
                     .build();

@@ -45,8 +45,13 @@ public final class SourceTree {
     /**
      * @param markers the commit markers among the files of the tree, or beside a root that is a file
      * @param hiveBasePaths the base directories of a transactional Hive table, also those without files
+     * @param successMarkerPaths the files _SUCCESS of the tree
      */
-    public record Listing(List<SourceFile> files, List<CommitMarker> markers, List<String> hiveBasePaths) {}
+    public record Listing(
+            List<SourceFile> files,
+            List<CommitMarker> markers,
+            List<String> hiveBasePaths,
+            List<String> successMarkerPaths) {}
 
     private SourceTree() {}
 
@@ -61,7 +66,7 @@ public final class SourceTree {
         List<SourceFile> files = listing.files().stream()
                 .filter(file -> !excludedPaths.contains(pathFormatter.apply(file.path())))
                 .toList();
-        return new Listing(files, listing.markers(), listing.hiveBasePaths());
+        return new Listing(files, listing.markers(), listing.hiveBasePaths(), listing.successMarkerPaths());
     }
 
     /**
@@ -71,7 +76,7 @@ public final class SourceTree {
      *
      * @param options without FOLLOW_LINKS a symbolic link is an error
      * @param skipsHiddenFiles if false, a hidden file that is not empty is an error
-     * @param pathFormatter gives the path of each commit marker and base directory
+     * @param pathFormatter gives the path of each marker and base directory
      */
     static Listing walkTree(
             Path root, Set<FileVisitOption> options, boolean skipsHiddenFiles, Function<Path, String> pathFormatter)
@@ -80,6 +85,7 @@ public final class SourceTree {
         List<SourceFile> files = new ArrayList<>();
         List<CommitMarker> markers = new ArrayList<>();
         List<String> hiveBasePaths = new ArrayList<>();
+        List<String> successMarkerPaths = new ArrayList<>();
         Files.walkFileTree(root, options, Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes)
@@ -101,6 +107,8 @@ public final class SourceTree {
                 } else if (attributes.isRegularFile() && CommitMarkers.isMarker(file)) {
                     markers.add(CommitMarkers.readMarker(file, pathFormatter.apply(file)));
                     return FileVisitResult.CONTINUE;
+                } else if (file.endsWith(DeltaFileNames.SUCCESS_MARKER)) {
+                    successMarkerPaths.add(pathFormatter.apply(file));
                 }
                 if (!acceptPath(file, false)) {
                     return FileVisitResult.CONTINUE;
@@ -134,7 +142,7 @@ public final class SourceTree {
             }
         });
         files.sort(Comparator.comparing(SourceFile::path));
-        return new Listing(files, markers, hiveBasePaths);
+        return new Listing(files, markers, hiveBasePaths, successMarkerPaths);
     }
 
     private static void checkFile(Path relativePath, BasicFileAttributes attributes, int fileCount) {

@@ -23,15 +23,20 @@ import org.jspecify.annotations.Nullable;
 /** Refuses the trees of table formats whose log decides which files and rows are current, and uncommitted output. */
 public final class TableFormats {
 
+    static final String EXPORT_HINT = "Export the table's current rows as plain Parquet files, and load those.";
+
     /** Padded to 7 digits. A date is no write id. */
     private static final String WRITE_ID = "_(?!(?:19|20)\\d{6})\\d{7,8}";
 
-    private static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+    static final String UUID = "\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
     private static final Pattern UUID_IN_FILE_NAME = Pattern.compile(UUID + "[^/]*$");
 
     /** Paimon adds a counter to the UUID, and Hudi an optional counter, a write token and the commit's time. */
     private static final Pattern PAIMON_OR_HUDI_FILE_NAME = Pattern.compile(
             "(^|/)((data|changelog)-" + UUID + "-\\d+|" + UUID + "(-\\d+)?_\\d+-\\d+-\\d+_\\d{14,17})\\.parquet$");
+
+    /** Earlier releases of delta-rs put the table's version before the UUID, and a counter after it. */
+    private static final Pattern DELTA_RS_FILE_NAME = Pattern.compile("(^|/)\\d+-" + UUID + "-\\d+\\.parquet$");
 
     /** The directories of a transactional Hive table. The numbers are write ids, a statement id and a transaction id. */
     private static final Pattern HIVE_DIRECTORY = Pattern.compile(
@@ -102,15 +107,18 @@ public final class TableFormats {
 
     /**
      * Throws for a data file of a table format, whose log may be in any directory. Field ids alone are no evidence, since
-     * other writers set them too, but table formats also put a UUID in each file name.
+     * other writers set them too, but table formats also put a UUID in each file name. delta-rs uses the file names of Spark.
      */
     public static void checkDataFile(String filePath, FileOrigin origin) {
         if (origin.isTableFormatFile()
                 || PAIMON_OR_HUDI_FILE_NAME.matcher(filePath).find()
+                || DELTA_RS_FILE_NAME.matcher(filePath).find()
+                || (origin.hasRustWriter()
+                        && DeltaFileNames.matchFileName(filePath).matches())
                 || (origin.hasFieldIds() && UUID_IN_FILE_NAME.matcher(filePath).find())) {
             throw createUnknownStateError(
                     "its name, columns or field ids are those of an Apache Iceberg, Paimon, Hudi or Delta Lake table",
-                    "Export the table's current rows as plain Parquet files, and load those.");
+                    EXPORT_HINT);
         }
     }
 
@@ -120,7 +128,7 @@ public final class TableFormats {
                 "Run a major compaction in Hive, and wait until each partition has only its base directory.");
     }
 
-    private static NyalaException createUnknownStateError(String evidence, String remedy) {
+    static NyalaException createUnknownStateError(String evidence, String remedy) {
         return new NyalaException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         evidence + ", whose data files may contain deleted, replaced or uncommitted rows")

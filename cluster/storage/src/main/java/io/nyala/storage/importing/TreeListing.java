@@ -1,5 +1,6 @@
 package io.nyala.storage.importing;
 
+import io.nyala.common.LocalPaths;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.health.WorkerInfo;
@@ -7,6 +8,7 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.ImportedFiles;
+import io.nyala.metadata.format.Feature;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.UnannotatedStrings;
@@ -23,6 +25,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -74,6 +77,14 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
             TableFormats.checkHiveDirectories(
                     listing.streamEntries().map(ImportEntry::getPath),
                     responses.values().stream().flatMap(response -> response.getHiveBasePathsList().stream()));
+            if (Feature.SUCCESS_MARKER_LISTINGS.isEnabledAt(
+                    services.metadata().getSnapshot().getFeatureLevel())) {
+                DeltaFileNames.checkTree(
+                        listing.streamEntries().map(ImportEntry::getPath).distinct(),
+                        responses.values().stream()
+                                .flatMap(response -> response.getSuccessMarkerPathsList().stream())
+                                .collect(Collectors.toSet())::contains);
+            }
         }
         List<String> excludedPaths = listing.findExcludedPaths(options.skipsHiddenFiles());
         if (includesFooters) {
@@ -243,7 +254,7 @@ public record TreeListing(String path, Map<String, ListImportResponse> responses
     }
 
     private static String normalizePath(String text) {
-        Path path = text.indexOf(0) < 0 ? Path.of(text).normalize() : null;
+        Path path = text.indexOf(0) < 0 ? LocalPaths.parsePath(text).normalize() : null;
         if (path == null || path.isAbsolute() || path.startsWith("..")) {
             throw new NyalaException(
                             SqlState.INSUFFICIENT_PRIVILEGE, "path \"" + text + "\" is outside the import directory")

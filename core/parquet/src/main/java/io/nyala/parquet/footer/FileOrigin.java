@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isTableFormatFile whether the footer alone shows a file of an Apache Iceberg or Paimon table
  * @param hasFieldIds whether the columns have ids, by which table formats track them across renames
+ * @param hasRustWriter whether the writer is one that delta-rs uses
  * @param mayOmitStringAnnotations whether a BYTE_ARRAY without an annotation may be a string
  * @param hiveZoneName the value of the key writer.time.zone, or null
  * @param usesLegacyZoneRules as in WriterZone
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record FileOrigin(
         boolean isTableFormatFile,
         boolean hasFieldIds,
+        boolean hasRustWriter,
         boolean mayOmitStringAnnotations,
         @Nullable String hiveZoneName,
         boolean usesLegacyZoneRules) {
@@ -51,6 +53,7 @@ public record FileOrigin(
         return new FileOrigin(
                 keyValues.containsKey("iceberg.schema") || hasPaimonChangeColumns || (hasFieldIds && isImpala),
                 hasFieldIds,
+                writerName.matches("(?s)(parquet-rs|datafusion|delta-rs) .*"),
                 mayOmitStringAnnotations,
                 keyValues.get("writer.time.zone"),
                 Boolean.parseBoolean(keyValues.get("writer.zone.conversion.legacy")));

@@ -26,7 +26,7 @@ final class CsvHeaders {
 
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cntrl}&&\\S]");
 
-    /** The first occurrence of a header that the types of its columns do not confirm. */
+    /** The first occurrence of a header that neither the types of its columns nor HeaderEvidence confirm. */
     private record UnconfirmedHeader(InputFile file, CsvLayout layout) {}
 
     /** A field that equals the name of its column. */
@@ -80,18 +80,20 @@ final class CsvHeaders {
                     "\"%s\" could be a column name or a value, because line %d repeats it"
                             .formatted(repeatedName.name, repeatedName.lineNumber));
         }
-        unconfirmedHeaders.putIfAbsent(names, new UnconfirmedHeader(file, layout));
+        List<CsvRecords.Row> rows = layout.firstRows().stream()
+                .filter(row -> layout.acceptRow(row, options))
+                .toList();
+        if (!HeaderEvidence.confirmsHeader(layout.names(), rows)) {
+            unconfirmedHeaders.putIfAbsent(names, new UnconfirmedHeader(file, layout));
+        }
     }
 
     void addParquetSchema(FileSchema schema) {
         countHeader(schema.columns().stream().map(FileColumn::name).toList());
     }
 
-    /** Among several files, each unconfirmed header must resemble that of another file. */
+    /** Each unconfirmed header must resemble that of another file. */
     void checkAgreement() {
-        if (fileCountsByNames.size() == 1) {
-            return;
-        }
         unconfirmedHeaders.forEach((names, header) -> {
             if (fileCountsByNames.getOrDefault(names, 0) == 1
                     && fileCountsByNames.keySet().stream()
@@ -101,7 +103,7 @@ final class CsvHeaders {
                         createAmbiguityError(
                                 header.layout,
                                 header.layout.names()
-                                        + " could be column names or values, because no other file has most of these names"));
+                                        + " could be column names or values, because all values are text, and no other file has most of these names"));
             }
         });
     }

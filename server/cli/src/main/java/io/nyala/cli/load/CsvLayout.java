@@ -28,13 +28,18 @@ import org.jspecify.annotations.Nullable;
  * @param headerLine the last line at which a record that is no data starts, or 0
  * @param padding the spaces around unquoted fields that belong to the separator instead of the value; null if none do
  * @param hasCertainQuoting whether an option or a fully quoted header shows what quotes mean in the file
+ * @param firstRows the first records that are not empty, including the header
+ * @param totalsLine the line at which the row of totals that is to be skipped starts, or 0
  */
 record CsvLayout(
         char delimiter,
         long headerLine,
         List<String> names,
         @Nullable Padding padding,
-        boolean hasCertainQuoting) {
+        boolean hasCertainQuoting,
+        List<Row> firstRows,
+        CsvReportLines reportLines,
+        long totalsLine) {
     static final char HIVE_DELIMITER = 1;
 
     private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|', HIVE_DELIMITER);
@@ -92,6 +97,21 @@ record CsvLayout(
 
     /** @param columns the columns that the file may have, in order; empty if the table is not known yet */
     static CsvLayout detectLayout(InputFile file, List<Column> columns, CsvOptions options) throws IOException {
+        CsvLayout layout = readHeader(file, columns, options);
+        return options.totals != CsvOptions.RowAction.skip
+                ? layout
+                : new CsvLayout(
+                        layout.delimiter,
+                        layout.headerLine,
+                        layout.names,
+                        layout.padding,
+                        layout.hasCertainQuoting,
+                        layout.firstRows,
+                        layout.reportLines,
+                        CsvTotals.findTotalsLine(file, layout, options));
+    }
+
+    private static CsvLayout readHeader(InputFile file, List<Column> columns, CsvOptions options) throws IOException {
         Sample sample = chooseSample(readSamples(file, options), columns, options);
         if (options.hasNoHeader) {
             List<String> names = columns.isEmpty()
@@ -104,7 +124,10 @@ record CsvLayout(
                     sample.declarationLine,
                     names,
                     Boolean.TRUE.equals(options.trimsSpaces) ? Padding.UNLIMITED : null,
-                    options.usesQuotes != null);
+                    options.usesQuotes != null,
+                    sample.rows,
+                    new CsvReportLines(names, sample.declarationLine, options),
+                    0);
         }
         Row header = sample.rows.getFirst();
         List<String> names = getNames(header);
@@ -124,7 +147,10 @@ record CsvLayout(
                 header.lineNumber(),
                 names,
                 findPadding(header, options),
-                options.usesQuotes != null || header.isFullyQuoted());
+                options.usesQuotes != null || header.isFullyQuoted(),
+                sample.rows,
+                new CsvReportLines(names, header.lineNumber(), options),
+                0);
     }
 
     /** Returns the fields of a file without a header: columns, and each other columnN that coverage lists, as field N. */
@@ -169,7 +195,9 @@ record CsvLayout(
     boolean acceptRow(Row row, CsvOptions options) {
         int fieldCount = row.fields().length;
         if (row.lineNumber() <= headerLine
-                || ((fieldCount < names.size() || options.skipsEmptyRows) && row.isEmpty())) {
+                || ((fieldCount < names.size() || options.skipsEmptyRows) && row.isEmpty())
+                || row.lineNumber() == totalsLine
+                || reportLines.isSkipped(row)) {
             return false;
         } else if (fieldCount < names.size()) {
             throw CsvRecords.createError(
@@ -292,7 +320,7 @@ record CsvLayout(
                 .size();
     }
 
-    private static List<String> getNames(Row header) {
+    static List<String> getNames(Row header) {
         return IntStream.range(0, header.getWidth())
                 .mapToObj(index -> {
                     String name = header.isQuoted()[index] ? header.fields()[index] : header.fields()[index].strip();

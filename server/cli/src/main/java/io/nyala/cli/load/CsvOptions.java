@@ -22,6 +22,12 @@ final class CsvOptions {
         TEXT
     }
 
+    /** What to do with a record that may be no data. Without an option it is an error. */
+    enum RowAction {
+        skip,
+        keep
+    }
+
     @Option(
             names = "--delimiter",
             paramLabel = "CHARACTER",
@@ -41,6 +47,27 @@ final class CsvOptions {
 
     @Option(names = "--skip-empty-rows", description = "Leaves out the CSV records whose fields are all empty.")
     boolean skipsEmptyRows;
+
+    @Option(
+            names = "--repeated-headers",
+            paramLabel = "ACTION",
+            description = "Whether to skip or keep CSV records that equal the header.")
+    @Nullable
+    RowAction repeatedHeaders;
+
+    @Option(
+            names = "--report-lines",
+            paramLabel = "ACTION",
+            description = "Whether to skip or keep lines of dashes, and row counts such as (3 rows).")
+    @Nullable
+    RowAction reportLines;
+
+    @Option(
+            names = "--totals",
+            paramLabel = "ACTION",
+            description = "Whether to skip or keep a first or last CSV record that has the sums of the others.")
+    @Nullable
+    RowAction totals;
 
     @Option(
             names = "--trim",

@@ -27,14 +27,15 @@ import org.postgresql.util.PSQLException;
  */
 final class CsvUpload {
 
-    private record OpenFile(InputFile file, CsvLayout layout, CsvRowEncoder encoder) {}
+    private record OpenFile(InputFile file, CsvLayout layout, CsvRowEncoder encoder, CsvTotals totals) {}
 
     private record Task(OpenFile source, CsvChunks.Chunk chunk) {}
 
     /** The record at rowIndex of a chunk starts in fileLine, and each following one in the next line. */
     private record LineRun(InputFile file, int rowIndex, long fileLine) {}
 
-    private record EncodedChunk(OpenFile source, OutputBuffer text, int rowCount, List<LineRun> lineRuns) {}
+    private record EncodedChunk(
+            OpenFile source, OutputBuffer text, int rowCount, List<LineRun> lineRuns, CsvTotals totals) {}
 
     private final TargetTable table;
     private final CsvOptions options;
@@ -60,8 +61,8 @@ final class CsvUpload {
                 files.stream()
                         .flatMap(this::streamTasks)
                         .gather(CsvChunks.parseInParallel(this::encodeChunk))
-                        .forEachOrdered(chunk -> sendChunk(chunk, output));
-                finishFile();
+                        .forEachOrdered(chunk -> sendChunk(chunk, files.size(), output));
+                finishFile(files.size());
             });
         } catch (PSQLException e) {
             throw translateError(CopyStream.unwrapServerError(e));
@@ -80,7 +81,17 @@ final class CsvUpload {
                             ? CsvLayout.insertExcludedFields(file, fieldColumns, table.coverage())
                             : fieldColumns,
                     options);
-            OpenFile source = new OpenFile(file, layout, new CsvRowEncoder(layout, table, directoryTexts, options));
+            OpenFile source = new OpenFile(
+                    file,
+                    layout,
+                    new CsvRowEncoder(layout, table, directoryTexts, options),
+                    new CsvTotals(layout.names().size(), options));
+            if (options.totals == CsvOptions.RowAction.skip && layout.totalsLine() == 0) {
+                table.coverage()
+                        .warningSink()
+                        .accept(
+                                "--totals skip leaves out nothing of a file in which no record has the sums of the others");
+            }
             return CsvChunks.streamChunks(file, progress.openFile(file.path()), layout.delimiter(), options)
                     .map(chunk -> new Task(source, chunk));
         } catch (IOException | NyalaException e) {
@@ -93,6 +104,7 @@ final class CsvUpload {
         OutputBuffer text = new OutputBuffer();
         text.reserveBytes(task.chunk.text().length() * 9 / 8);
         List<LineRun> runs = new ArrayList<>();
+        CsvTotals totals = new CsvTotals(source.layout.names().size(), options);
         int rowCount = 0;
         long expectedLine = 0;
         try (CsvRecords records = new CsvRecords(task.chunk, source.layout.delimiter(), options.getQuote())) {
@@ -109,30 +121,33 @@ final class CsvUpload {
                 }
                 expectedLine = row.lineNumber() + 1;
                 source.encoder.appendRow(text, row);
+                totals.addRow(row);
                 rowCount++;
             }
         } catch (IOException | NyalaException e) {
             throw StorageErrors.addFileName(source.file.name(), e);
         }
-        return new EncodedChunk(source, text, rowCount, runs);
+        return new EncodedChunk(source, text, rowCount, runs, totals);
     }
 
-    private void finishFile() {
+    private void finishFile(int fileCount) {
         OpenFile source = currentSource;
         if (source != null) {
             try {
                 source.encoder.finishFile();
+                source.totals.checkFile(fileCount);
             } catch (NyalaException e) {
                 throw StorageErrors.addFileName(source.file.name(), e);
             }
         }
     }
 
-    private void sendChunk(EncodedChunk chunk, OutputStream output) {
+    private void sendChunk(EncodedChunk chunk, int fileCount, OutputStream output) {
         if (currentSource == null || !currentSource.encoder.equals(chunk.source.encoder)) {
-            finishFile();
+            finishFile(fileCount);
             currentSource = chunk.source;
         }
+        chunk.source.totals.mergeFollowing(chunk.totals);
         chunk.lineRuns.forEach(run -> lineRuns.put(nextCopyLine + run.rowIndex, run));
         nextCopyLine += chunk.rowCount;
         try {

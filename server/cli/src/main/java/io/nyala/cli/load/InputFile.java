@@ -9,6 +9,7 @@ import io.nyala.parquet.footer.FooterParser;
 import io.nyala.parquet.footer.ParquetFooter;
 import io.nyala.parquet.footer.UnannotatedStrings;
 import io.nyala.storage.disk.StorageErrors;
+import io.nyala.storage.importing.DeltaFileNames;
 import io.nyala.storage.importing.PartitionPath;
 import io.nyala.storage.importing.SourceTree;
 import io.nyala.storage.importing.TableFormats;
@@ -95,6 +96,10 @@ record InputFile(
         }
         if (!areAllFilesCurrent) {
             TableFormats.checkHiveDirectories(files.stream().map(InputFile::name), listing.hiveBasePaths().stream());
+            DeltaFileNames.checkTree(
+                    files.stream()
+                            .map(file -> file.path.toAbsolutePath().normalize().toString()),
+                    markerPath -> Files.exists(Path.of(markerPath)));
         }
         List<InputFile> completedFiles = new ArrayList<>();
         Path realRoot = root.toRealPath();

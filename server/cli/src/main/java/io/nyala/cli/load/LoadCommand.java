@@ -101,7 +101,7 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--all-files-current",
             description =
-                    "States that the data files of an Iceberg or transactional Hive table hold only current rows.")
+                    "States that the data files of an Iceberg, Delta Lake or transactional Hive table hold only current rows.")
     private boolean areAllFilesCurrent;
 
     @Option(

@@ -207,7 +207,12 @@ public record DaemonSetting<T>(
             EnumSet.of(WORKER),
             "The account that searches the directory. Default: anonymous.");
     public static final DaemonSetting<Path> LDAP_BIND_PASSWORD_FILE = define(
-            "ldap-bind-password-file", "FILE", LocalPaths::parsePath, null, EnumSet.of(WORKER), "The password of ldap-bind-dn.");
+            "ldap-bind-password-file",
+            "FILE",
+            LocalPaths::parsePath,
+            null,
+            EnumSet.of(WORKER),
+            "The password of ldap-bind-dn.");
     public static final DaemonSetting<String> LDAP_USER_ATTRIBUTE = define(
             "ldap-user-attribute",
             "NAME",

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import org.apache.parquet.format.KeyValue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -285,17 +286,56 @@ class ForeignTreeTest extends LoadTestBase {
         assertThat(query("TABLE t")).containsExactly("1|2|7");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"part-00000-%s-c000.snappy.parquet", "day=1/part-00003-%s.c000.zstd.parquet", "1-%s-0.parquet"})
+    void refusesTheFilesOfADeltaTableWithoutItsLog(String nameFormat) throws Exception {
+        for (int id = 1; id <= 2; id++) {
+            writeId(0, "tree/" + nameFormat.formatted(new UUID(id, id)), id);
+        }
+        assertFails(formatCreate("tree"), "0A000").hasMessageContaining("Delta Lake");
+        assertLoadFails(getPath(0, "tree"), "--all-files-current", "--create");
+        assertLoadSucceeds(getPath(0, "tree"), "--create", "--all-files-current");
+        assertFails(formatImport("tree"), "0A000");
+        execute(formatImport("tree") + " (ALL_FILES_CURRENT)");
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("4");
+    }
+
     @Test
     @KnownBug(id = "lake-1484", failure = "the rows of the table without its log")
-    void omitsTheRemovedFilesOfADeltaTableWithoutItsLog() throws Exception {
+    void omitsTheRemovedFilesOfATableThatHaveLostTheirNames() throws Exception {
         // An overwrite has replaced the first file by the second. Two appends to a plain tree leave the same files.
-        writeId(0, "part-00000-0b5e1c7a-3f42-4d19-9c60-7a1e52d8b403-c000.snappy.parquet", 1);
-        writeId(0, "part-00000-e7d94a26-81bc-4f05-a3d2-5c60f19b7e88-c000.snappy.parquet", 2);
+        writeId(0, "1.parquet", 1);
+        writeId(0, "2.parquet", 2);
         execute(formatCreate(""));
 
         assertThat(query("TABLE created"))
                 .as("the rows of the table without its log")
                 .containsExactly("2");
+    }
+
+    @Test
+    void loadsTheAppendsOfPlainSpark() throws Exception {
+        String nameFormat = "%s/day=1/part-0000%d-%s.c000.snappy.parquet";
+        for (int id = 1; id <= 3; id++) {
+            writeId(0, nameFormat.formatted("marked", 0, new UUID(id, id)), id);
+            writeId(0, nameFormat.formatted("unmarked", id, new UUID(id / 2, 0)), id);
+        }
+        Path marker = Files.createFile(getPath(0, "marked/_SUCCESS"));
+        List<String> paths = List.of("marked", "marked/day=1", "unmarked");
+        for (String path : paths) {
+            assertLoadSucceeds(getPath(0, path), "--create");
+        }
+        Files.move(marker, Files.createDirectories(getPath(1, "marked")).resolve("_SUCCESS"));
+        for (String path : paths) {
+            execute(formatImport(path));
+        }
+        assertThat(query("SELECT count(*) FROM t")).containsExactly("18");
+    }
+
+    @Test
+    void anImportRefusesAUrl() throws Exception {
+        assertFails("CREATE TABLE created FROM FILES 's3://lake/t'", "22023").hasMessageContaining("s3://");
     }
 
     private String formatImport(String path) {

@@ -173,11 +173,25 @@ class LoadTextTest extends LoadTestBase {
         assertLoadFails(writeText("a.txt", "code\037city\nOSL\037Oslo\n"), "control character U+001F", "--create");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "anna,berlin\nkim,oslo\nlee,turku\n",
+                "Anna Lind,Mexico City\nKim,Oslo\nLee,Turku\n",
+                "anna,Berlin\nKim,Oslo\nLee,Turku\n",
+                "OSL\nRIX\nTKU\n"
+            })
+    void keepsTheFirstRecordOfTextWithoutAHeader(String text) throws Exception {
+        Path file = writeText("people.csv", text);
+        assertLoadFails(file, "Use --header or --no-header", "--create");
+        assertLoadSucceeds(file, "--create", "--no-header");
+        assertThat(query("TABLE t")).hasSize(3);
+    }
+
     @Test
     @KnownBug(id = "lake-1483", failure = "the rows of the file without a header")
-    void keepsTheFirstRecordOfTextWithoutAHeader() throws Exception {
-        // Two writers give these bytes: one for a table with the columns anna and berlin, and one for three people.
-        assertLoadSucceeds(writeText("people.csv", "anna,berlin\nkim,oslo\nlee,turku\n"), "--create");
+    void keepsAFirstRecordThatHasACommonColumnName() throws Exception {
+        assertLoadSucceeds(writeText("words.csv", "address\nberry\ncamel\n"), "--create");
 
         assertThat(query("TABLE t")).as("the rows of the file without a header").hasSize(3);
     }
@@ -243,7 +257,7 @@ class LoadTextTest extends LoadTestBase {
         "5 Jan 2026;6 Jan 2026, 5 Jan 2026"
     })
     void warnsOfTheValueThatMakesAColumnText(String values, String expectedValue) throws Exception {
-        assertThat(assertLoadSucceeds(writeText("a.csv", "v\n" + values.replace(';', '\n')), "--create"))
+        assertThat(assertLoadSucceeds(writeText("a.csv", "v\n" + values.replace(';', '\n')), "--create", "--header"))
                 .contains("column \"v\" is text because of \"" + expectedValue + "\"");
     }
 

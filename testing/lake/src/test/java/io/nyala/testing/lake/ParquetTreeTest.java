@@ -14,6 +14,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -346,6 +347,23 @@ class ParquetTreeTest extends LakeTestBase {
         assertFails(formatCreate("e"), "0A000").hasMessageContaining("Delta Lake");
         assertFails("CREATE EXTERNAL TABLE e STORED AS PARQUET LOCATION 'file://" + directory + "/k=1'", "0A000")
                 .hasMessageContaining("Delta Lake");
+    }
+
+    @Test
+    void filesOfADeltaTableWithoutItsLogAreRefused() throws Exception {
+        for (int id = 1; id <= 2; id++) {
+            writeParquet(
+                    directory.resolve("k=1/part-00000-%s.c000.snappy.parquet".formatted(new UUID(id, id))),
+                    "SELECT %d AS id".formatted(id));
+        }
+        String partitionSql = "CREATE EXTERNAL TABLE part STORED AS PARQUET LOCATION 'file://" + directory + "/k=1'";
+        assertFails(formatCreate("e"), "0A000").hasMessageContaining("Delta Lake");
+        assertFails(partitionSql, "0A000").hasMessageContaining("Delta Lake");
+        execute(formatCreate("declared") + " WITH (all_files_current = true)");
+        Files.createFile(directory.resolve("_SUCCESS"));
+        execute(formatCreate("e") + "; " + partitionSql);
+        assertThat(queryRows("SELECT count(*) FROM e JOIN part USING (id) JOIN declared USING (id)"))
+                .containsExactly("2");
     }
 
     @Test
