@@ -41,13 +41,8 @@ public record DaemonSetting<T>(
             null,
             ALL,
             "The node's name, which is unique in the cluster and never changes. Required.");
-    public static final DaemonSetting<Path> DATA_DIRECTORY = define(
-            "data-directory",
-            "DIRECTORY",
-            LocalPaths::parsePath,
-            null,
-            EnumSet.of(WORKER, CATALOG),
-            "Where the node keeps its state. Required.");
+    public static final DaemonSetting<Path> DATA_DIRECTORY = definePath(
+            "data-directory", "DIRECTORY", EnumSet.of(WORKER, CATALOG), "Where the node keeps its state. Required.");
     public static final DaemonSetting<List<Path>> STORAGE_DIRECTORIES = define(
             "storage-directories",
             "DIRECTORY,...",
@@ -55,11 +50,9 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER),
             "One directory per disk, for data files and spills. Default: data-directory alone.");
-    public static final DaemonSetting<Path> IMPORT_DIRECTORY = define(
+    public static final DaemonSetting<Path> IMPORT_DIRECTORY = definePath(
             "import-directory",
             "DIRECTORY",
-            LocalPaths::parsePath,
-            null,
             EnumSet.of(WORKER),
             "The only directory that IMPORT FILES reads. MOVE copies its files unless it is on the file system of a storage directory. Default: import in data-directory.");
     public static final DaemonSetting<String> RACK = define(
@@ -108,18 +101,14 @@ public record DaemonSetting<T>(
             "127.0.0.1:7420",
             EnumSet.of(WORKER, CATALOG),
             "The advertised hosts and the ports of all catalog replicas, in the same order on every node.");
-    public static final DaemonSetting<Path> SECRET_FILE = define(
+    public static final DaemonSetting<Path> SECRET_FILE = definePath(
             "secret-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             ALL,
             "A file with the cluster secret: at least 16 characters, the same on every node. Required.");
-    public static final DaemonSetting<Path> METRICS_TOKEN_FILE = define(
+    public static final DaemonSetting<Path> METRICS_TOKEN_FILE = definePath(
             "metrics-token-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             EnumSet.of(WORKER),
             "A file with the bearer token that /metrics requires for the counters of work once a view hides rows from a role.");
     public static final DaemonSetting<Boolean> BOOTSTRAP = define(
@@ -136,11 +125,9 @@ public record DaemonSetting<T>(
             "1",
             EnumSet.of(CATALOG),
             "The number of workers that must run before a new cluster first serves. A first start that is repeated by mistake then waits for a worker that has the cluster's metadata, unless that many are empty.");
-    public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = define(
+    public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = definePath(
             "admin-password-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             EnumSet.of(CATALOG),
             "A file with the first password of the role admin. Required when bootstrap creates the catalog.");
     public static final DaemonSetting<Duration> DELETION_GRACE_PERIOD = define(
@@ -164,25 +151,19 @@ public record DaemonSetting<T>(
             "auto",
             ALL,
             "Whether all ports use TLS: on, off, or auto, which means on if bind-address is not a loopback address or tls-certificate-file is set. All nodes must agree.");
-    public static final DaemonSetting<Path> TLS_CERTIFICATE_FILE = define(
+    public static final DaemonSetting<Path> TLS_CERTIFICATE_FILE = definePath(
             "tls-certificate-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             ALL,
             "The node's certificate chain in PEM format, valid for advertised-host. Required with TLS.");
-    public static final DaemonSetting<Path> TLS_KEY_FILE = define(
+    public static final DaemonSetting<Path> TLS_KEY_FILE = definePath(
             "tls-key-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             ALL,
             "The node's RSA or ECDSA private key in PKCS #8 PEM format. Required with TLS.");
-    public static final DaemonSetting<Path> TLS_AUTHORITY_FILE = define(
+    public static final DaemonSetting<Path> TLS_AUTHORITY_FILE = definePath(
             "tls-authority-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             ALL,
             "The certificates, in PEM format, that sign those of all nodes. Required with TLS.");
     public static final DaemonSetting<List<URI>> LDAP_URLS = define(
@@ -206,13 +187,8 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER),
             "The account that searches the directory. Default: anonymous.");
-    public static final DaemonSetting<Path> LDAP_BIND_PASSWORD_FILE = define(
-            "ldap-bind-password-file",
-            "FILE",
-            LocalPaths::parsePath,
-            null,
-            EnumSet.of(WORKER),
-            "The password of ldap-bind-dn.");
+    public static final DaemonSetting<Path> LDAP_BIND_PASSWORD_FILE =
+            definePath("ldap-bind-password-file", "FILE", EnumSet.of(WORKER), "The password of ldap-bind-dn.");
     public static final DaemonSetting<String> LDAP_USER_ATTRIBUTE = define(
             "ldap-user-attribute",
             "NAME",
@@ -262,11 +238,9 @@ public record DaemonSetting<T>(
             "30min",
             EnumSet.of(WORKER),
             "How long a session outlives its OIDC token. A removal from the LDAP directory ends it after this time or a minute, whichever is less.");
-    public static final DaemonSetting<Path> IDENTITY_AUTHORITY_FILE = define(
+    public static final DaemonSetting<Path> IDENTITY_AUTHORITY_FILE = definePath(
             "identity-authority-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             EnumSet.of(WORKER),
             "The certificates, in PEM format, that sign those of the directory and the issuer. Default: the JDK's.");
     public static final DaemonSetting<Integer> MAX_CONNECTIONS = define(
@@ -290,11 +264,9 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER),
             "The memory that all queries, loads and sessions on this worker may hold together. Default: half of the Java heap, and at most 1.5 GiB per processor.");
-    public static final DaemonSetting<Path> SPILL_DIRECTORY = define(
+    public static final DaemonSetting<Path> SPILL_DIRECTORY = definePath(
             "spill-directory",
             "DIRECTORY",
-            LocalPaths::parsePath,
-            null,
             EnumSet.of(WORKER),
             "Where queries write the operator state that does not fit query-memory. Default: spill in each storage directory.");
     public static final DaemonSetting<Long> AUTOMATIC_ROLLUP_SPACE = define(
@@ -346,11 +318,9 @@ public record DaemonSetting<T>(
             null,
             EnumSet.of(WORKER),
             "The s3:// and file:// directories that external tables may read. Default: none.");
-    public static final DaemonSetting<Path> EXTERNAL_CONNECTIONS_FILE = define(
+    public static final DaemonSetting<Path> EXTERNAL_CONNECTIONS_FILE = definePath(
             "external-connections-file",
             "FILE",
-            LocalPaths::parsePath,
-            null,
             EnumSet.of(WORKER),
             "A file with the endpoints and credentials of S3 stores and Iceberg catalogs. Default: none.");
     public static final DaemonSetting<Long> EXTERNAL_CACHE_SIZE = define(
@@ -488,6 +458,11 @@ public record DaemonSetting<T>(
 
     public static List<DaemonSetting<?>> getSettings() {
         return List.copyOf(SETTINGS);
+    }
+
+    private static DaemonSetting<Path> definePath(
+            String key, String valueLabel, Set<NodeRole> roles, String description) {
+        return define(key, valueLabel, LocalPaths::parsePath, null, roles, description);
     }
 
     private static <T> DaemonSetting<T> define(
