@@ -7,12 +7,15 @@ import io.nyala.benchmark.freight.data.FreightData;
 import io.nyala.benchmark.freight.driver.FreightLoader;
 import io.nyala.benchmark.freight.driver.RunEvaluation;
 import io.nyala.benchmark.freight.driver.RunRecord;
+import io.nyala.benchmark.freight.driver.RunSummary;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
 import io.nyala.benchmark.freight.peer.CacheCommand;
 import io.nyala.benchmark.freight.peer.CompareCommand;
+import io.nyala.benchmark.freight.phase.PhaseOptions;
 import io.nyala.benchmark.freight.plan.PlansCommand;
 import io.nyala.benchmark.freight.slice.SliceCommand;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -96,20 +100,25 @@ public final class FreightCommand {
             @Mixin DataOptions dataOptions,
             @Mixin TrafficOptions traffic,
             @Option(names = "--urls", required = true, description = URLS_DESCRIPTION) Path urlsFile,
-            @Option(names = "--record", description = "Saves the run for the check command, instead of checking it now")
+            @Option(names = "--record", description = "Also saves the run, for a fuller check on another machine")
                     @Nullable
-                    Path recordFile)
+                    Path recordFile,
+            @ArgGroup(exclusive = false) @Nullable PhaseOptions phases)
             throws Exception {
-        RunRecord run =
-                new WorkloadDriver(dataOptions.createData(), Files.readAllLines(urlsFile), traffic).runWorkload();
-        if (recordFile == null) {
-            return RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of())
-                    .getExitStatus();
+        List<String> urls = Files.readAllLines(urlsFile);
+        RunRecord run = new WorkloadDriver(dataOptions.createData(), urls, traffic).runWorkload();
+        if (recordFile != null) {
+            run.writeFile(recordFile);
         }
-        run.writeFile(recordFile);
-        System.out.println("Answers are not checked yet.");
-        RunEvaluation.printReports(run, Set.of());
-        return 0;
+        RunEvaluation evaluation = RunEvaluation.evaluateRun(run, traffic.checkedShare, Set.of());
+        if (phases != null) {
+            System.out.print(phases.createReader(urls).readPhases(run));
+        }
+        RunSummary summary = evaluation.report().summarizeRun();
+        System.out.printf(
+                "%n%s%n%s%nchecked %d answers: %d wrong%n",
+                summary.formatTotals(), summary.formatClasses(), evaluation.checkedCount(), evaluation.wrongCount());
+        return evaluation.getExitStatus();
     }
 
     @Command(name = "check", description = "Checks every answer of a recorded run, and reports its figures")
@@ -132,7 +141,8 @@ public final class FreightCommand {
                             description =
                                     "The indexes of the workers that a fault hit; their sessions are reported apart")
                     @Nullable
-                    Set<Integer> faultedIndexes) {
+                    Set<Integer> faultedIndexes)
+            throws IOException {
         RunRecord run = RunRecord.readFile(recordFile).selectShard(shardIndex, shardCount);
         return RunEvaluation.evaluateRun(run, checkedShare, Objects.requireNonNullElse(faultedIndexes, Set.of()))
                 .getExitStatus();

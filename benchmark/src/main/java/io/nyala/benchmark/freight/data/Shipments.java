@@ -12,6 +12,8 @@ public final class Shipments {
             List.of("booked", "cancelled", "delivered", "held", "in_transit", "returned");
     public static final List<String> SERVICE_LEVELS = List.of("economy", "express", "standard");
     private static final List<String> CURRENCIES = List.of("CHF", "EUR", "GBP", "NOK", "SEK");
+    private static final String TRACKING_PREFIX = "NY";
+    private static final int TRACKING_DIGIT_COUNT = 11;
     private static final int MIN_ROW_BITS = 21;
 
     /** The low bits of an id, which number the rows of one day. */
@@ -68,9 +70,13 @@ public final class Shipments {
         return data.drawUniform(id, 33, Dimensions.DEPOT_COUNT);
     }
 
-    /** The multiplier is coprime to the modulus, so the codes are unique, and those of any file span their whole range. */
     public static String getTrackingCode(long id) {
-        return ColumnSpec.formatSerial("NY", 11, id * 61_803_399 % 100_000_000_000L);
+        return ColumnSpec.formatSerial(TRACKING_PREFIX, TRACKING_DIGIT_COUNT, getTrackingNumber(id));
+    }
+
+    /** The multiplier is coprime to the modulus, so the numbers are unique, and those of any file span their whole range. */
+    private static long getTrackingNumber(long id) {
+        return id * 61_803_399 % 100_000_000_000L;
     }
 
     public long getStatus(long id) {
@@ -100,7 +106,8 @@ public final class Shipments {
     public TableSpec getTable() {
         List<ColumnSpec> columns = List.of(
                 ColumnSpec.of("shipment_id", DataType.BIGINT, id -> id),
-                new ColumnSpec("tracking_code", DataType.TEXT, id -> id, Shipments::getTrackingCode),
+                ColumnSpec.ofSerial(
+                        "tracking_code", TRACKING_PREFIX, TRACKING_DIGIT_COUNT, Shipments::getTrackingNumber),
                 ColumnSpec.of("customer_id", DataType.INTEGER, this::getCustomerId),
                 ColumnSpec.of("lane_id", DataType.INTEGER, this::getLaneId),
                 ColumnSpec.of("carrier_id", DataType.INTEGER, this::getCarrierId),

@@ -37,7 +37,7 @@ public record RunEvaluation(RunReport report, long checkedCount, long wrongCount
     }
 
     /** Prints the sessions on faulted workers, the greedy role and the remaining queries apart, and returns the last report. */
-    public static RunReport printReports(RunRecord run, Set<Integer> faultedIndexes) {
+    private static RunReport printReports(RunRecord run, Set<Integer> faultedIndexes) {
         Predicate<QueryOutcome> isFaulted =
                 query -> faultedIndexes.contains(query.workerIndex()) || run.hasFaultedSession(query);
         printPart("Sessions on the faulted workers", run.selectQueries(isFaulted));

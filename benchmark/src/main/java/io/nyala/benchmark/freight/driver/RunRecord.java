@@ -1,12 +1,18 @@
 package io.nyala.benchmark.freight.driver;
 
 import io.nyala.benchmark.freight.query.QueryClass;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -73,12 +79,17 @@ public record RunRecord(
     /** A period in which a worker was down or impaired. */
     public record Fault(int workerIndex, double startSeconds, double endSeconds) {}
 
-    public static RunRecord readFile(Path file) {
-        return JsonMapper.shared().readValue(file, RunRecord.class);
+    public static RunRecord readFile(Path file) throws IOException {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+            return JsonMapper.shared().readValue(input, RunRecord.class);
+        }
     }
 
-    public void writeFile(Path file) {
-        JsonMapper.shared().writeValue(file, this);
+    /** Writes JSON, compressed with gzip. */
+    public void writeFile(Path file) throws IOException {
+        try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+            JsonMapper.shared().writeValue(output, this);
+        }
     }
 
     public RunRecord selectShard(int shardIndex, int shardCount) {

@@ -190,12 +190,16 @@ public final class WorkloadDriver {
         return connection;
     }
 
-    private Map<Long, QueryBreakdown> readBreakdowns() throws SQLException {
+    private Map<Long, QueryBreakdown> readBreakdowns() {
         if (workerUrls.isEmpty()) {
             return Map.of();
         }
         try (Connection connection = WriterSession.connectToAnyWorker(workerUrls)) {
             return QueryBreakdown.readBreakdowns(connection, runId);
+        } catch (SQLException e) {
+            // The clients' figures of an overloaded or faulted cluster are worth keeping without the server's.
+            System.out.println("Could not read system.queries: " + e.getMessage());
+            return Map.of();
         }
     }
 

@@ -11,6 +11,7 @@ import io.nyala.benchmark.freight.driver.RunRecord;
 import io.nyala.benchmark.freight.driver.RunSummary;
 import io.nyala.benchmark.freight.driver.TrafficOptions;
 import io.nyala.benchmark.freight.driver.WorkloadDriver;
+import io.nyala.benchmark.freight.phase.ProfileReader;
 import io.nyala.benchmark.freight.slice.EmulatedMachine.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,7 @@ import picocli.CommandLine.Option;
             "Each has --cores processors, and the fleet's JVM options and network cost. Rates are those of the whole fleet. Needs Linux and gcc."
         })
 public final class SliceCommand implements Callable<Integer> {
-    private record StageResult(RunRecord run, ProcessorAccount account, List<QueryProfile> profiles) {}
+    private record StageResult(RunRecord run, ProcessorAccount account, String phases) {}
 
     @Mixin
     private DataOptions dataOptions = new DataOptions(FreightConfiguration.SLICE);
@@ -119,6 +120,10 @@ public final class SliceCommand implements Callable<Integer> {
                 machine.setField(Field.MESSAGE_NANOS, Math.round(messageMicros * 1000));
                 machine.setField(Field.BYTE_PICOS, Math.round(byteNanos * 1000));
             }
+            ProfileReader profileReader = new ProfileReader(
+                    cluster.directory.getHttpUrl(cluster.workers.getLast()),
+                    cluster.directory.findTlsFiles().orElseThrow(),
+                    urls);
             for (TrafficOptions stage : stages) {
                 List<RunObserver> observers = new ArrayList<>(faults.createObservers(cluster, nyalaCommand));
                 stage.usesLabels = !observers.isEmpty();
@@ -126,8 +131,7 @@ public final class SliceCommand implements Callable<Integer> {
                 observers.add(account);
                 RunRecord run =
                         new WorkloadDriver(data, urls, stage).runWorkload(observers.toArray(RunObserver[]::new));
-                results.add(new StageResult(
-                        run, account, reportsPhases ? ProfileReader.readProfiles(cluster, run) : List.of()));
+                results.add(new StageResult(run, account, reportsPhases ? profileReader.readPhases(run) : ""));
             }
             cluster.unpinDriver();
         }
@@ -142,7 +146,7 @@ public final class SliceCommand implements Callable<Integer> {
         for (StageResult result : results) {
             evaluations.add(RunEvaluation.evaluateRun(result.run(), traffic.checkedShare, Set.of()));
             result.account().printAccount();
-            new PhaseReport(System.out).printReport(result.profiles());
+            System.out.print(result.phases());
             RunSummary summary = evaluations.getLast().report().summarizeRun();
             summaries.append("%s, %s%n%s%n"
                     .formatted(

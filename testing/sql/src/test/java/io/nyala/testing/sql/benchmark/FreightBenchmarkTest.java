@@ -40,8 +40,8 @@ class FreightBenchmarkTest extends BenchmarkTestBase {
         assertThat(directory.resolve("generated/customers/0.parquet"))
                 .hasSameBinaryContentAs(directory.resolve("copy/customers/0.parquet"));
         assertThat(runBenchmark("freight import --urls urls" + DATA)).contains("Imported 0 tables");
-        runBenchmark("freight run --urls urls --record run.json" + DATA + TRAFFIC);
-        assertThat(runBenchmark("freight check run.json")).contains(" 0 failed, 0 wrong");
+        runBenchmark("freight run --urls urls --record run.json.gz" + DATA + TRAFFIC);
+        assertThat(runBenchmark("freight check run.json.gz")).contains(" 0 failed, 0 wrong");
         assertThat(runBenchmark("freight cache --dir . --cpu --rounds 1" + DATA + TRAFFIC))
                 .containsPattern("off +processor ms per query: \\d");
         assertThat(runBenchmark(

@@ -1,15 +1,14 @@
-package io.nyala.benchmark.freight.slice;
+package io.nyala.benchmark.freight.phase;
 
 import io.nyala.benchmark.freight.driver.RunReport;
-import io.nyala.benchmark.freight.slice.QueryProfile.Phase;
-import io.nyala.benchmark.freight.slice.QueryProfile.Span;
+import io.nyala.benchmark.freight.phase.QueryProfile.Phase;
+import io.nyala.benchmark.freight.phase.QueryProfile.Span;
 import java.io.PrintStream;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -22,21 +21,7 @@ final class PhaseReport {
         this.output = output;
     }
 
-    void printReport(List<QueryProfile> profiles) {
-        profiles.stream()
-                .collect(Collectors.groupingBy(
-                        profile -> profile.outcome().queryClass(), TreeMap::new, Collectors.toList()))
-                .forEach((queryClass, group) -> printGroup(queryClass.name().toLowerCase(Locale.ROOT), group));
-        printGroup(
-                "slowest 1%",
-                profiles.stream()
-                        .sorted(Comparator.comparingDouble(
-                                profile -> -profile.outcome().latencyMillis()))
-                        .limit(Math.ceilDiv(profiles.size(), 100))
-                        .toList());
-    }
-
-    private void printGroup(String name, List<QueryProfile> profiles) {
+    void printGroup(String name, List<QueryProfile> profiles) {
         if (profiles.isEmpty()) {
             return;
         }

@@ -1,4 +1,4 @@
-package io.nyala.benchmark.freight.slice;
+package io.nyala.benchmark.freight.phase;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,7 +36,7 @@ class PhaseReportTest {
                 JsonMapper.shared().valueToTree(Map.of("plan", plan, "timeline", timeline)));
         var output = new ByteArrayOutputStream();
 
-        new PhaseReport(new PrintStream(output, true, UTF_8)).printReport(List.of(profile));
+        new PhaseReport(new PrintStream(output, true, UTF_8)).printGroup("sweep", List.of(profile));
 
         assertThat(output.toString(UTF_8))
                 .contains(

@@ -1,4 +1,4 @@
-package io.nyala.benchmark.freight.slice;
+package io.nyala.benchmark.freight.phase;
 
 import io.nyala.benchmark.freight.driver.RunRecord.QueryOutcome;
 import java.util.ArrayList;
