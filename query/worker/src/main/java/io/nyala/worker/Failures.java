@@ -4,8 +4,7 @@ import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.memory.MemoryContentionException;
-import io.nyala.execution.pipeline.RowLimitException;
-import io.nyala.execution.rollup.MissingEntryException;
+import io.nyala.execution.pipeline.PlanAssumptionException;
 import io.nyala.rpc.ConnectionClosedException;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.worker.proto.Failure;
@@ -37,10 +36,13 @@ public final class Failures {
         Failure.Kind kind = exception.hasKind(ErrorKind.STOPPED_NODE) || exception.hasKind(ErrorKind.DISK_FAILURE)
                 ? Failure.Kind.NODE
                 : Failure.Kind.STATEMENT;
-        Failure failure = createFailure(kind, localName, exception);
-        return exception instanceof RowLimitException limit
-                ? failure.toBuilder().setRowLimitIndex(limit.getLimitIndex()).build()
-                : failure;
+        Failure.Builder failure = createFailure(kind, localName, exception).toBuilder();
+        if (exception instanceof PlanAssumptionException assumption) {
+            Integer limitIndex = assumption.getRowLimitIndex();
+            return (limitIndex == null ? failure.setIsMissingEntry(true) : failure.setRowLimitIndex(limitIndex))
+                    .build();
+        }
+        return failure.build();
     }
 
     public static Failure createFailure(Failure.Kind kind, String workerName, NyalaException cause) {
@@ -51,7 +53,6 @@ public final class Failures {
                 .setMessage(cause.getMessage())
                 .setIsMemoryContention(isMemoryContention(cause))
                 .setInFlightBytes(cause instanceof MemoryContentionException error ? error.getInFlightBytes() : 0)
-                .setIsMissingEntry(cause instanceof MissingEntryException)
                 .setAfterSilence(isCausedBySilence(cause))
                 .setHint(Objects.requireNonNullElse(cause.getHint(), ""))
                 .build();
@@ -69,12 +70,6 @@ public final class Failures {
     }
 
     public static NyalaException createException(Failure failure) {
-        if (failure.hasRowLimitIndex()) {
-            return new RowLimitException(failure.getRowLimitIndex());
-        }
-        if (failure.getIsMissingEntry()) {
-            return new MissingEntryException();
-        }
         if (failure.getIsMemoryContention()) {
             return new MemoryContentionException(failure.getMessage(), failure.getInFlightBytes());
         }

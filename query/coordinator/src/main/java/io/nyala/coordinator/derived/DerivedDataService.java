@@ -138,7 +138,7 @@ public final class DerivedDataService {
         }
     }
 
-    /** Records that plan has ended with a MissingEntryException. */
+    /** Records that plan has been stopped because a worker lacked an entry of its rollup. */
     public void recordMisses(MetadataSnapshot snapshot, DistributedPlan plan) {
         listRollups(snapshot, plan, scan -> JoinedScan.findInScan(scan) != null)
                 .forEach(rollup -> missCountsByObjectId.merge(rollup.id(), 1L, Long::sum));

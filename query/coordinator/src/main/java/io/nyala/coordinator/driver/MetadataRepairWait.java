@@ -21,15 +21,23 @@ public final class MetadataRepairWait {
             try {
                 return step.get();
             } catch (CorruptBlobException e) {
-                long startNanos = System.nanoTime();
-                if (session.getCatalogCalls().getWaitedNanos() > TIMEOUT_NANOS) {
+                if (!awaitRetry(session)) {
                     throw e;
                 }
-                session.getCancellation()
-                        .awaitResult(new CompletableFuture<Boolean>()
-                                .completeOnTimeout(true, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
-                session.getCatalogCalls().recordWait(System.nanoTime() - startNanos);
             }
         }
+    }
+
+    /** Waits before the next try, or returns false if the statement has waited too long. */
+    static boolean awaitRetry(QuerySession session) {
+        long startNanos = System.nanoTime();
+        if (session.getCatalogCalls().getWaitedNanos() > TIMEOUT_NANOS) {
+            return false;
+        }
+        session.getCancellation()
+                .awaitResult(new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
+        session.getCatalogCalls().recordWait(System.nanoTime() - startNanos);
+        return true;
     }
 }

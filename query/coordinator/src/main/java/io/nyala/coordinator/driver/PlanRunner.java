@@ -1,32 +1,23 @@
 package io.nyala.coordinator.driver;
 
 import io.nyala.analyzer.query.ViewBarriers;
-import io.nyala.common.ErrorKind;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ReadSet;
-import io.nyala.coordinator.derived.DerivedDataService;
 import io.nyala.coordinator.derived.DerivedDataUsage;
 import io.nyala.coordinator.label.SourceQuery;
 import io.nyala.coordinator.security.HiddenRows;
 import io.nyala.coordinator.security.PolicyGuard;
 import io.nyala.coordinator.security.UnreadableFiles;
 import io.nyala.coordinator.system.SnapshotScope;
-import io.nyala.execution.pipeline.RowLimitException;
-import io.nyala.execution.rollup.MissingEntryException;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.materialized.MaterializedViews;
-import io.nyala.metadata.relation.TableHistory;
 import io.nyala.metadata.relation.TableMetadata;
-import io.nyala.optimizer.KeyQuery;
-import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.ScanFiles;
-import io.nyala.optimizer.adaptive.SampleRunner;
-import io.nyala.optimizer.estimate.Corrections;
 import io.nyala.optimizer.estimate.NarrowedRows;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.VisibleStatistics;
@@ -40,11 +31,9 @@ import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.admission.ScanLimit;
 import io.nyala.runtime.attempt.FaultDeadline;
-import io.nyala.runtime.attempt.QueryRequest;
+import io.nyala.runtime.attempt.QueryOutcome;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
-import io.nyala.runtime.cache.CorrectionCache;
-import io.nyala.runtime.history.TrackedQuery;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -54,18 +43,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Optimizes and runs the plans of one statement. */
 public final class PlanRunner implements SourceQuery.Runner {
-    private static final Logger LOG = LoggerFactory.getLogger(PlanRunner.class);
-
     private final QueryStatement statement;
     private final QuerySession session;
     private final QueryServices services;
@@ -189,7 +173,7 @@ public final class PlanRunner implements SourceQuery.Runner {
                             services.fileStore())
                     .checkScans(verified.query().scans(), () -> createPruner(plan));
         }
-        QueryResult result = runWithRollups(verified, options);
+        QueryResult result = runMainQuery(verified, options);
         result.rows().setCancellationCheck(session.getCancellation()::checkNotCancelled);
         derivedData.sendProposals(() -> statement.getTrackedQuery().getInfo().getCpuNanos());
         return result;
@@ -227,145 +211,78 @@ public final class PlanRunner implements SourceQuery.Runner {
         return rows != null && rows.size() <= 1;
     }
 
-    private QueryResult runWithRollups(Plan plan, RunOptions options) {
-        DerivedDataService service = services.derivedData();
-        PlannedQuery query = plan.query();
-        while (true) {
-            try {
-                QueryResult result = runAdaptively(query, plan, options);
-                service.recordUses(plan.scope().getSnapshot(), query.plan());
-                return result;
-            } catch (MissingEntryException _) {
-                service.recordMisses(plan.scope().getSnapshot(), query.plan());
-                query = Objects.requireNonNull(plan.planner()).reviseWithoutJoinRollups();
-            } catch (NyalaException e) {
-                // A rollup also aggregates rows that the query excludes, so only a plan without one decides on an
-                // error.
-                if (!e.isCausedByRows() || !readsRollup(query)) {
-                    throw e;
-                }
-                query = Objects.requireNonNull(plan.planner()).reviseWithoutRollups();
-            }
-        }
-    }
-
-    private static boolean readsRollup(PlannedQuery query) {
-        return query.plan().fragments().stream()
-                .anyMatch(fragment -> PlanTraversal.containsNode(
-                        fragment.root(), node -> node instanceof PlanNode.TableScan scan && scan.rollup() != null));
-    }
-
-    private QueryResult runAdaptively(PlannedQuery firstQuery, Plan plan, RunOptions options) {
-        AdaptivePlanner planner = plan.planner();
-        if (planner == null
-                || options.maxAttemptCount() == 1
-                || firstQuery.checks().equals(PlanChecks.NONE)) {
-            return runRestricted(firstQuery.withChecks(PlanChecks.NONE), plan, options);
-        }
-        CorrectionCache cache = services.runner().getCorrectionCache();
-        String cacheTag = options.cacheTag();
-        int fingerprint = cacheTag == null
-                ? 0
-                : CorrectionCache.computeFingerprint(firstQuery.plan(), session.getRoleId(), cacheTag);
-        Corrections earlierCorrections = cacheTag == null ? null : cache.findCorrections(fingerprint);
-        SampleRunner sampleRunner = sample -> fetchRows(sample, plan);
-        boolean isMeasured = earlierCorrections == null && firstQuery.checks().isSampledFirst();
-        PlannedQuery query = Objects.requireNonNullElse(
-                earlierCorrections != null
-                        ? planner.reviseByCorrections(earlierCorrections)
-                        : isMeasured ? planner.reviseBySamples(sampleRunner) : null,
-                firstQuery);
-        while (true) {
-            if (isMeasured && cacheTag != null) {
-                cache.putCorrections(fingerprint, planner.getCorrections());
-            }
-            try {
-                return runRestricted(query, plan, options);
-            } catch (RowLimitException e) {
-                LOG.info(
-                        "Query {} is planned again, because {}",
-                        statement.getTrackedQuery().getQueryId(),
-                        e.getMessage());
-                query = planner.reviseAfterLimit(e.getLimitIndex(), sampleRunner);
-                isMeasured = true;
-            }
-        }
-    }
-
-    private QueryResult runRestricted(PlannedQuery query, Plan plan, RunOptions options) {
-        PlannedQuery restricted = query;
-        for (KeyQuery keyQuery : query.keyQueries()) {
-            List<List<Object>> rows = fetchRows(keyQuery.getQuery(), plan);
-            restricted = rows == null ? restricted : keyQuery.restrictScans(restricted, rows);
-        }
-        return runFragments(restricted, plan, options);
-    }
-
     /** Has the contract of SampleRunner.fetchRows. */
     private @Nullable List<List<Object>> fetchRows(PlannedQuery query, Plan plan) {
-        List<DataType> types = query.plan().getRootFragment().root().getOutputColumns().stream()
-                .map(Expression.Column::type)
-                .toList();
-        List<List<Object>> rows = new ArrayList<>();
-        try (QueryResult result = runFragments(query, plan, getRunOptions(true, false))) {
-            result.rows()
-                    .readBatches()
-                    .forEachRemaining(batch ->
-                            IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
-        } catch (RowLimitException | MissingEntryException _) {
-            return null;
+        QueryOutcome outcome = runDriver(() -> query, plan, getRunOptions(true, false));
+        try {
+            if (outcome instanceof QueryOutcome.Failed(NyalaException error)) {
+                throw error;
+            }
+            return outcome instanceof QueryOutcome.Succeeded(QueryResult result) ? readRows(result, query) : null;
         } catch (NyalaException e) {
             if (e.isCausedByRows()) {
                 return null; // The statement raises the error itself if it reaches that row.
             }
             throw e;
         }
+    }
+
+    /** Closes result. */
+    private static List<List<Object>> readRows(QueryResult result, PlannedQuery query) {
+        List<DataType> types = query.plan().getRootFragment().root().getOutputColumns().stream()
+                .map(Expression.Column::type)
+                .toList();
+        List<List<Object>> rows = new ArrayList<>();
+        try (result) {
+            result.rows()
+                    .readBatches()
+                    .forEachRemaining(batch ->
+                            IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row))));
+        }
         return rows;
     }
 
-    /** The snapshot of CREATE TABLE AS may lack its table. */
-    private boolean writesTemporaryTable(Plan plan) {
-        return session.getTemporarySchema().isCreated()
-                && PlanTraversal.findNodes(plan.analyzedRoot(), PlanNode.TableWrite.class).stream()
-                        .anyMatch(write -> plan.scope()
-                                .getSnapshot()
-                                .findTable((int) write.tableId())
-                                .map(TableMetadata::isTemporary)
-                                .orElse(true));
+    private QueryResult runMainQuery(Plan plan, RunOptions options) {
+        AdaptiveBinder binder = new AdaptiveBinder(
+                plan,
+                options,
+                services,
+                session.getRoleId(),
+                statement.getTrackedQuery().getQueryId(),
+                sample -> fetchRows(sample, plan));
+        QueryOutcome outcome = runDriver(binder, plan, options);
+        if (outcome instanceof QueryOutcome.Succeeded(QueryResult result)) {
+            binder.recordSuccess();
+            return result;
+        }
+        throw outcome instanceof QueryOutcome.Failed(NyalaException error)
+                ? error
+                : new IllegalStateException("a plan without an AdaptivePlanner has ended with " + outcome);
     }
 
-    private QueryResult runFragments(PlannedQuery fragments, Plan plan, RunOptions options) {
-        TrackedQuery query = statement.getTrackedQuery();
+    private QueryOutcome runDriver(PlanBinder binder, Plan plan, RunOptions options) {
+        return new QueryDriver(
+                        session,
+                        services,
+                        statement.getTrackedQuery(),
+                        faultDeadline,
+                        plan,
+                        options,
+                        query -> checkScanLimit(query, plan))
+                .runQuery(binder);
+    }
+
+    /** Admission checks the ordinary estimate. This one omits what security barriers hide. */
+    private void checkScanLimit(PlannedQuery query, Plan plan) {
         ScanLimit limit = resolveScanLimit();
         if (limit.isSet()) {
             VisibleStatistics statistics =
                     new VisibleStatistics(createPlanningContext(plan.scope()), plan.analyzedRoot());
             limit.checkBarrierEstimate(
-                    fragments, query::getInfo, statistics, files -> estimateFileBytes(files, statistics, plan));
-        }
-        session.prepareWait();
-        QueryRequest request = new QueryRequest(
-                fragments,
-                plan.scope().getSnapshot(),
-                services.metadata()::getSnapshot,
-                services.fileStore()::isReplicaConfirmed,
-                plan.scope().evaluationContext(),
-                options,
-                session.getCatalogCalls().createWriteOpener(() -> writesTemporaryTable(plan)));
-        try {
-            return MetadataRepairWait.callWithRetries(
-                    session,
-                    () -> session.getCancellation()
-                            .runCancellable(
-                                    query::cancelQuery,
-                                    () -> services.runner().runQuery(request, query, faultDeadline)));
-        } catch (NyalaException e) {
-            // A missing file is reported as an outage if another holder is down.
-            if (e.hasKind(ErrorKind.CORRUPTION)
-                    || (e.getCause() instanceof NyalaException cause && cause.hasKind(ErrorKind.CORRUPTION))) {
-                checkVersionsAreRetained(plan);
-            }
-            throw BarrierErrors.redactError(e, plan);
+                    query,
+                    statement.getTrackedQuery()::getInfo,
+                    statistics,
+                    files -> estimateFileBytes(files, statistics, plan));
         }
     }
 
@@ -394,15 +311,6 @@ public final class PlanRunner implements SourceQuery.Runner {
                 : (double) table.getStatistics().sizeBytes()
                         / (double) Math.max(1, table.getStatistics().rowCount());
         return rowBytes * NarrowedRows.estimateRowCount(files, createPruner(plan));
-    }
-
-    /** A file of an expired version is missing, not damaged. */
-    private void checkVersionsAreRetained(Plan plan) {
-        TableHistory history = services.metadata().getSnapshot().getHistory();
-        plan.query().plan().fragments().stream()
-                .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
-                .forEach(scan -> history.checkRetained(
-                        ScanTableIds.getVersion(plan.scope().getSnapshot(), scan.tableId())));
     }
 
     /** Covers the kinds of the operators, and the tables and columns that they scan. */

@@ -27,7 +27,7 @@ public final class NodeStatistics {
         return new NodeStatistics(cpuNanos);
     }
 
-    /** Makes recordOutput throw a RowLimitException with newLimitIndex beyond newMaxRowCount rows. */
+    /** Makes recordOutput throw a PlanAssumptionException with newLimitIndex beyond newMaxRowCount rows. */
     public void limitOutput(long newMaxRowCount, int newLimitIndex) {
         limitIndex = newLimitIndex;
         maxRowCount = newMaxRowCount;
@@ -36,7 +36,7 @@ public final class NodeStatistics {
     public void recordOutput(long rowCount, long byteCount) {
         outputBytes.addAndGet(byteCount);
         if (outputRowCount.addAndGet(rowCount) > maxRowCount) {
-            throw new RowLimitException(limitIndex);
+            throw PlanAssumptionException.ofRowLimit(limitIndex);
         }
     }
 

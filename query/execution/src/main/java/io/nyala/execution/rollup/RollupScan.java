@@ -5,6 +5,7 @@ import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.filter.ColumnFilter;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.execution.pipeline.PlanAssumptionException;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.SourceFactory;
@@ -40,7 +41,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The scan of a rollup on one worker. It reads the stored groups of the files that have some, and aggregates the other files.
- * For a rollup of two tables, it throws MissingEntryException instead. */
+ * For a rollup of two tables, it throws PlanAssumptionException instead. */
 public final class RollupScan implements SourceFactory {
     /** The counter of the files whose groups came from the rollup. */
     public static final String COVERED_FILES_COUNTER = "rollup files";
@@ -196,7 +197,7 @@ public final class RollupScan implements SourceFactory {
 
     private SourceFactory aggregateFiles(List<ScanSplit> splits) {
         if (layout.definition().joined() != null) {
-            throw new MissingEntryException();
+            throw PlanAssumptionException.ofMissingRollupEntry();
         }
         return new AggregatedFiles(
                 layout.createAggregate(outputs, values -> layout.createScan(values, sourceFilter)),

@@ -29,16 +29,18 @@ import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one query through admission, and runs it. If other queries hold the memory that it needs, it waits for permits
- * and starts again, and after that for exclusive permits. Confined to the session's thread. See docs/memory.md.
+ * Holds the slots of one plan from its admission until close, and runs its attempts. Confined to the session's thread. See
+ * docs/memory.md.
  */
-final class AdmittedQuery {
+final class AdmittedQuery implements AutoCloseable {
     private static final long QUEUE_POLL_NANOS = 20_000_000;
     private static final long MAX_QUEUE_POLL_NANOS = 200_000_000;
     private static final long PERMIT_POLL_NANOS = 1_000_000_000;
@@ -71,6 +73,8 @@ final class AdmittedQuery {
     private final TrackedQuery query;
     private final AdmissionWaiter waiter;
     private final Role role;
+    private final QueryRequest unadmittedRequest;
+    private final QueryCost cost;
     private final ResourceGroup group;
     private final ShareOwner owner;
     private final long arrivalNanos = System.nanoTime();
@@ -78,49 +82,77 @@ final class AdmittedQuery {
     /** Whether the query is a read that was admitted before its owner was throttled. */
     private boolean needsRecheck;
 
-    AdmittedQuery(Services services, QueryEnvironment environment, QueryThread thread, TrackedQuery query, Role role) {
+    private @Nullable Registration groupSlot;
+    private AdmissionController.@Nullable Slot slot;
+    private Admission admission;
+    private long inFlightBytes;
+    private int restartCount;
+
+    AdmittedQuery(
+            Services services,
+            QueryEnvironment environment,
+            QueryThread thread,
+            TrackedQuery query,
+            Role role,
+            QueryRequest request) {
         this.services = services;
         this.environment = environment;
         this.thread = thread;
         this.query = query;
         this.role = role;
+        unadmittedRequest = request;
         group = ResourceGroup.resolveForRole(services.latestSnapshot().get(), role.id());
         owner = group.createOwner(role.id());
         waiter = new AdmissionWaiter(services, thread, query);
+        cost = QueryCost.estimateCost(request.query());
+        admission = cost.isLarge() ? Admission.OPTIMISTIC : Admission.NONE;
     }
 
-    QueryResult runQuery(QueryRequest request) {
-        QueryCost cost = QueryCost.estimateCost(request.query());
-        Admission admission = cost.isLarge() ? Admission.OPTIMISTIC : Admission.NONE;
-        new ScanLimit(group).checkEstimate(request.query(), query::getInfo);
+    /** Blocks until the query has its slots. */
+    void acquireSlots() {
+        new ScanLimit(group).checkEstimate(unadmittedRequest.query(), query::getInfo);
         // The group's slot comes first, so that a query holds nothing while it waits for one.
-        try (Registration _ = waiter.acquireGroupSlot(
-                        group.isNone() || isCatalogQuery(request, cost) ? ResourceGroup.NONE : group);
-                AdmissionController.Slot slot = requestSlot(request, cost)) {
-            // Any waiter's poll admits the others, so each polls less often in a long queue.
-            waiter.awaitGrant(
-                    slot.getGrantFuture(),
-                    slot::getQueueReason,
-                    Math.min(QUEUE_POLL_NANOS * (1 + services.queuedCount().get()), MAX_QUEUE_POLL_NANOS));
-            long inFlightBytes = 0;
-            for (int restartCount = 0; ; restartCount++) {
-                try {
-                    ResourceRequest resources = cost.createRequest(role, admission).toBuilder()
-                            .setInFlightBytes(inFlightBytes)
-                            .build();
-                    QueryResult result = runAttempts(request.withResources(GroupRequests.addGroup(resources, group)));
-                    slot.recordDelay(result.profile().getMaxStarvedNanos());
-                    awaitSpool(result);
-                    return result;
-                } catch (MemoryContentionException e) {
-                    if (restartCount == MAX_RESTART_COUNT) {
-                        throw e;
-                    }
-                    admission = PermitServer.isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;
-                    inFlightBytes = Math.max(inFlightBytes, e.getInFlightBytes());
-                    slot.markLarge();
-                }
-            }
+        groupSlot = waiter.acquireGroupSlot(
+                group.isNone() || isCatalogQuery(unadmittedRequest, cost) ? ResourceGroup.NONE : group);
+        slot = requestSlot(unadmittedRequest, cost);
+        // Any waiter's poll admits the others, so each polls less often in a long queue.
+        waiter.awaitGrant(
+                slot.getGrantFuture(),
+                slot::getQueueReason,
+                Math.min(QUEUE_POLL_NANOS * (1 + services.queuedCount().get()), MAX_QUEUE_POLL_NANOS));
+    }
+
+    /** Runs attempts under the current admission, until one succeeds or none may follow. */
+    QueryOutcome runAttempts() {
+        ResourceRequest resources = cost.createRequest(role, admission).toBuilder()
+                .setInFlightBytes(inFlightBytes)
+                .build();
+        QueryOutcome outcome =
+                superviseAttempts(unadmittedRequest.withResources(GroupRequests.addGroup(resources, group)));
+        if (outcome instanceof QueryOutcome.Succeeded(QueryResult result)) {
+            Objects.requireNonNull(slot).recordDelay(result.profile().getMaxStarvedNanos());
+            awaitSpool(result);
+        }
+        return outcome;
+    }
+
+    /** Makes the next runAttempts wait for permits, or for exclusive ones. Returns false if the query may not start again. */
+    boolean raiseAdmission(MemoryContentionException refusal) {
+        if (slot == null || restartCount++ == MAX_RESTART_COUNT) {
+            return false;
+        }
+        admission = PermitServer.isReserved(admission) ? Admission.EXCLUSIVE : Admission.RESERVED;
+        inFlightBytes = Math.max(inFlightBytes, refusal.getInFlightBytes());
+        slot.markLarge();
+        return true;
+    }
+
+    @Override
+    public void close() {
+        try (Registration _ = groupSlot;
+                AdmissionController.Slot _ = slot) {
+            groupSlot = null;
+            slot = null;
         }
     }
 
@@ -141,7 +173,7 @@ final class AdmittedQuery {
         }
     }
 
-    private QueryResult runAttempts(QueryRequest request) {
+    private QueryOutcome superviseAttempts(QueryRequest request) {
         boolean isReserved = PermitServer.isReserved(request.resources().getAdmission());
         try (PermitClient permits = isReserved ? new PermitClient(services.transport(), request.resources()) : null;
                 QuerySupervisor supervisor = new QuerySupervisor(services.runtime(), environment, request)) {
@@ -170,7 +202,7 @@ final class AdmittedQuery {
                 supervisor.disableHedging();
             }
             supervisor.startQuery(schedule);
-            return awaitResult(supervisor, request.query().plan(), schedule);
+            return awaitOutcome(supervisor, request.query().plan(), schedule);
         }
     }
 
@@ -213,19 +245,21 @@ final class AdmittedQuery {
                 && values.rows().size() == 1;
     }
 
-    private QueryResult awaitResult(QuerySupervisor supervisor, DistributedPlan plan, Schedule schedule) {
+    private QueryOutcome awaitOutcome(QuerySupervisor supervisor, DistributedPlan plan, Schedule schedule) {
         while (true) {
-            QueryResult result;
+            QueryOutcome outcome;
             try {
-                result = supervisor.pollResult();
+                outcome = supervisor.pollOutcome();
             } finally {
                 query.updateInfo(info ->
                         info.setAttemptCount(supervisor.getAttemptCount()).setNodeCount(supervisor.getNodeCount()));
             }
-            if (result != null) {
+            if (outcome instanceof QueryOutcome.Succeeded) {
                 long unusedCpuNanos = supervisor.getUnusedCpuNanos();
                 query.updateInfo(info -> info.setCpuNanos(info.getCpuNanos() + unusedCpuNanos));
-                return result;
+            }
+            if (outcome != null) {
+                return outcome;
             }
             supervisor.pollProgress().ifPresent(sample -> {
                 query.recordProgress(plan, sample);

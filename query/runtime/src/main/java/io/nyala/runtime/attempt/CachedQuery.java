@@ -11,14 +11,31 @@ import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.vector.codec.BatchCodec;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Answers a request from the query cache, or runs it and fills the cache. */
-record CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory spools, TrackedQuery query) {
-    QueryResult runQuery(QueryRequest request, Function<QueryRequest, QueryResult> runner) {
+/** The use of the query cache by one plan. Confined to the session's thread. */
+final class CachedQuery {
+    private final QueryCache cache;
+    private final CacheAdmission admission;
+    private final SpoolDirectory spools;
+    private final TrackedQuery query;
+
+    /** Null if the plan bypasses the cache. */
+    private @Nullable StatementCache entries;
+
+    CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory spools, TrackedQuery query) {
+        this.cache = cache;
+        this.admission = admission;
+        this.spools = spools;
+        this.query = query;
+    }
+
+    /** Returns the cached result of request, or null. It precedes the other calls. */
+    @Nullable
+    QueryResult findResult(QueryRequest request) {
         RunOptions options = request.options();
         if (options.cacheTag() == null || request.query().scans().isEmpty() || request.isWrite()) {
-            return runner.apply(request);
+            return null;
         }
         // With the role in the key, the speed of a query does not reveal the queries of other roles.
         List<Object> scope = List.of(
@@ -31,17 +48,30 @@ record CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory sp
                 (long) options.nodeOpeningMicros());
         if (!admission.admitQuery(
                 CacheAdmission.computeFingerprint(request.query().plan(), scope))) {
-            return runner.apply(request);
+            return null;
         }
-        StatementCache entries = new StatementCache(cache, request.query(), scope);
+        entries = new StatementCache(cache, request.query(), scope);
         Optional<CachedRows> cachedRows = entries.findResult();
-        if (cachedRows.isPresent()) {
-            admission.recordHit();
-            return createResult(cachedRows.get());
+        if (cachedRows.isEmpty()) {
+            return null;
         }
+        admission.recordHit();
+        return createResult(cachedRows.get());
+    }
+
+    /** Returns request with the keys under which its workers cache the aggregate states of files. */
+    QueryRequest addAggregateKeys(QueryRequest request) {
         // With instances_per_node, instances share their hash tables, which mixes the states of different files.
-        QueryResult result = runner.apply(
-                options.instancesPerNode() > 0 ? request : request.withCachedAggregates(entries.prepareAggregates()));
+        return entries == null || request.options().instancesPerNode() > 0
+                ? request
+                : request.withCachedAggregates(entries.prepareAggregates());
+    }
+
+    /** Closes result if it throws. */
+    void recordResult(QueryResult result) {
+        if (entries == null) {
+            return;
+        }
         try {
             if (result.profile().nodes().stream()
                     .anyMatch(node -> node.statistics().getCachedFileCount() > 0)) {
@@ -55,7 +85,6 @@ record CachedQuery(QueryCache cache, CacheAdmission admission, SpoolDirectory sp
             result.close();
             throw e;
         }
-        return result;
     }
 
     private QueryResult createResult(CachedRows rows) {

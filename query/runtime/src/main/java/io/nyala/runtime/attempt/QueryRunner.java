@@ -125,8 +125,8 @@ public final class QueryRunner {
         membership.setLoadSupplier(this::updateLoads);
     }
 
-    /** Blocks until one attempt has succeeded as a whole, or throws NyalaException. query receives the statistics. */
-    public QueryResult runQuery(QueryRequest request, TrackedQuery query, FaultDeadline faultDeadline) {
+    /** Creates the execution of request, which the calling thread runs and closes. query receives the statistics. */
+    public PlanExecution createExecution(QueryRequest request, TrackedQuery query, FaultDeadline faultDeadline) {
         query.recordProgress(request.query().plan(), null);
         // The current snapshot has the current limits.
         int roleId = query.getInfo().getRoleId();
@@ -148,14 +148,11 @@ public final class QueryRunner {
                 .or(() -> Optional.of(SYSTEM_ROLE).filter(system -> system.id() == roleId))
                 .orElseThrow(() -> new NyalaException(
                         SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the session's role has been dropped"));
-        QueryResult result = new CachedQuery(cache, cacheAdmission, spools, query)
-                .runQuery(
-                        request,
-                        uncached -> new AdmittedQuery(admissionServices, environment, thread, query, role)
-                                .runQuery(uncached));
-        query.updateInfo(info -> info.setResultRowCount(result.rows().getRowCount()));
-        query.recordSuccess(request.query().plan(), result.profile(), result.lateReports());
-        return result;
+        return new PlanExecution(
+                request,
+                query,
+                new CachedQuery(cache, cacheAdmission, spools, query),
+                uncached -> new AdmittedQuery(admissionServices, environment, thread, query, role, uncached));
     }
 
     /** Blocks until group has a slot for query, which runs no plan. The caller closes the result. */

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The state machine that runs whole attempts of one query until one succeeds. A failed attempt is replaced by one that
  * avoids the fault; a late one is joined by one without the late nodes, and the first to finish wins. It has no thread:
- * its owner runs the events of the environment's queue, and calls pollResult after them and at least every getTickNanos.
+ * its owner runs the events of the environment's queue, and calls pollOutcome after them and at least every getTickNanos.
  */
 public final class QuerySupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QuerySupervisor.class);
@@ -69,6 +69,7 @@ public final class QuerySupervisor implements AutoCloseable {
 
     private @Nullable PendingRetry pendingRetry;
     private @Nullable Attempt winner;
+    private @Nullable Failure finalFailure;
     private long profileDeadlineNanos;
     private boolean isHedgingDisabled;
     private int attemptCount;
@@ -114,8 +115,8 @@ public final class QuerySupervisor implements AutoCloseable {
         startAttempt(schedule);
     }
 
-    /** Acts on the events and the time so far. Returns null while the query runs, and throws its error if it failed. */
-    public @Nullable QueryResult pollResult() {
+    /** Acts on the events and the time so far. Returns null while the query runs. Throws if no retry can start. */
+    public @Nullable QueryOutcome pollOutcome() {
         long nowNanos = runtime.getNanos();
         long pausedNanos = nowNanos - lastPollNanos - getTickNanos() * 2;
         if (pausedNanos > 0) {
@@ -131,10 +132,13 @@ public final class QuerySupervisor implements AutoCloseable {
             startRetry(cause);
         }
         handleOutcomes();
+        if (finalFailure != null) {
+            return QueryOutcome.ofFailure(finalFailure);
+        }
         if (winner != null) {
             boolean awaitsProfile =
                     request.options().isProfiled() && !winner.hasAllStatistics() && nowNanos - profileDeadlineNanos < 0;
-            return awaitsProfile ? null : takeResult(winner);
+            return awaitsProfile ? null : new QueryOutcome.Succeeded(takeResult(winner));
         }
         faultDeadline.checkAttempts(attempts, nowNanos);
         if (!attempts.isEmpty() && allowsRepeatedWork) {
@@ -149,7 +153,7 @@ public final class QuerySupervisor implements AutoCloseable {
         return attempts.isEmpty() ? Optional.empty() : attempts.getFirst().pollProgress();
     }
 
-    /** Returns the longest delay until the next call of pollResult. */
+    /** Returns the longest delay until the next call of pollOutcome. */
     public long getTickNanos() {
         if (!allowsRepeatedWork || attempts.isEmpty()) {
             return MAX_TICK_NANOS;
@@ -225,7 +229,8 @@ public final class QuerySupervisor implements AutoCloseable {
                 || isTooLate
                 || attemptCount - exemptAttemptCount >= request.options().maxAttemptCount()
                 || isPartitioned(failure)) {
-            throw error;
+            finalFailure = failure;
+            return;
         }
         if (failure.getAfterSilence()) {
             lastSilenceNanos = runtime.getNanos();

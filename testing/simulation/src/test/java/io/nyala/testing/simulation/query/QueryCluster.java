@@ -12,6 +12,7 @@ import io.nyala.runtime.attempt.AttemptRuntime;
 import io.nyala.runtime.attempt.EventQueue;
 import io.nyala.runtime.attempt.FaultDeadline;
 import io.nyala.runtime.attempt.QueryEnvironment;
+import io.nyala.runtime.attempt.QueryOutcome;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.QuerySupervisor;
 import io.nyala.runtime.attempt.RunOptions;
@@ -189,12 +190,16 @@ final class QueryCluster {
                 while (!events.isEmpty()) {
                     events.remove().run();
                 }
-                result = supervisor.pollResult();
-                if (result == null) {
+                QueryOutcome outcome = supervisor.pollOutcome();
+                if (outcome == null) {
                     supervisor.pollProgress();
                     timer = process.schedule(Duration.ofNanos(supervisor.getTickNanos()), this::pollSupervisor);
                     return;
                 }
+                if (outcome instanceof QueryOutcome.Failed(NyalaException failure)) {
+                    throw failure;
+                }
+                result = ((QueryOutcome.Succeeded) outcome).result();
                 checkResult();
             } catch (NyalaException e) {
                 error = e;
