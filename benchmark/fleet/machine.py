@@ -239,6 +239,7 @@ class Machine:
             settings["data-directory"] = directory / "state"
         if node.role == "catalog" and is_new:
             settings |= {"bootstrap": "true", "admin-password-file": SECRET_DIRECTORY / "admin-password"}
+            settings["bootstrap-workers"] = len(self.layout.list_nodes("worker"))
         if node.role == "worker":
             settings |= {"sql-port": node.sql_port, "rack": self.layout.get_rack(node)}
             settings["import-directory"] = directory / "import"
