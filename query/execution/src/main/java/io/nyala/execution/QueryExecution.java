@@ -10,7 +10,7 @@ import io.nyala.execution.memory.QueryMemory;
 import io.nyala.execution.scan.TableAccess;
 import io.nyala.execution.spill.SpillSpace;
 import io.nyala.execution.task.TaskGroup;
-import io.nyala.execution.task.TaskScheduler;
+import io.nyala.execution.task.QueryQueue;
 import io.nyala.function.EvaluationContext;
 import io.nyala.plan.Fragment;
 import java.util.ArrayList;
@@ -27,7 +27,7 @@ final class QueryExecution implements QueryHandle {
     private static final Logger LOG = LoggerFactory.getLogger(QueryExecution.class);
 
     private final long startNanos = System.nanoTime();
-    private final TaskScheduler.QueryQueue queue;
+    private final QueryQueue queue;
     private final QueryMemory memory;
     private final SpillSpace spillSpace;
     private final Consumer<QueryExecution> endListener;
@@ -36,7 +36,7 @@ final class QueryExecution implements QueryHandle {
     private volatile List<FragmentExecution> fragments = List.of();
 
     QueryExecution(
-            TaskScheduler.QueryQueue queue,
+            QueryQueue queue,
             MemoryPool memoryPool,
             long memoryLimitBytes,
             long maxPageBytes,

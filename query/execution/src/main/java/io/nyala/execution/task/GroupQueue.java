@@ -25,7 +25,7 @@ final class GroupQueue<T> {
     }
 
     /** @param priority has the roleId of owner */
-    void addQuery(T query, ShareOwner owner, RunQueue.Priority priority, long cpuNanos, long nowNanos) {
+    void addQuery(T query, ShareOwner owner, QueryOrder.Priority priority, long cpuNanos, long nowNanos) {
         if (!owner.hasGroup()) {
             slices.addQuery(new Slice<>(query, null), priority, cpuNanos, nowNanos);
             return;
@@ -33,7 +33,7 @@ final class GroupQueue<T> {
         FairQueue<T> roleQueue = roleQueuesByGroupId.computeIfAbsent(
                 owner.groupId(), _ -> new FairQueue<>(nowNanos, BACKLOG_QUERY_COUNT));
         roleQueue.addQuery(query, priority, cpuNanos, nowNanos);
-        RunQueue.Priority groupPriority = new RunQueue.Priority(
+        QueryOrder.Priority groupPriority = new QueryOrder.Priority(
                 owner.groupId(), priority.isBackground(), priority.delayNanos(), priority.startNanos());
         slices.addQuery(new Slice<>(query, roleQueue), groupPriority, cpuNanos, nowNanos);
     }
@@ -52,11 +52,11 @@ final class GroupQueue<T> {
         return slices.getForegroundQueryCount();
     }
 
-    void recordSlice(ShareOwner owner, long sliceNanos) {
-        slices.recordSlice(owner.groupId(), owner.weight(), sliceNanos);
+    void recordSlice(ShareOwner owner, long sliceNanos, long nowNanos) {
+        slices.recordSlice(owner.groupId(), owner.weight(), sliceNanos, nowNanos);
         FairQueue<T> roleQueue = owner.hasGroup() ? roleQueuesByGroupId.get(owner.groupId()) : null;
         if (roleQueue != null) {
-            roleQueue.recordSlice(owner.roleId(), 1, sliceNanos);
+            roleQueue.recordSlice(owner.roleId(), 1, sliceNanos, nowNanos);
         }
     }
 }

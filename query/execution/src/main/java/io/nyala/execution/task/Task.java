@@ -21,7 +21,7 @@ public abstract class Task {
     /** Called once, however the task ends. */
     protected void releaseResources() {}
 
-    final TaskScheduler.QueryQueue getQueue() {
+    final QueryQueue getQueue() {
         return group.getQueue();
     }
 

@@ -23,7 +23,7 @@ public final class TaskGroup {
     /** A task that returns this continues only when no other task of its query is runnable. */
     public static final CompletableFuture<Void> DEFERRED = CompletableFuture.completedFuture(null);
 
-    private final TaskScheduler.QueryQueue queue;
+    private final QueryQueue queue;
     private final Consumer<Throwable> errorHandler;
     private final BooleanSupplier abandonmentCheck;
     private final CompletableFuture<Void> terminationFuture = new CompletableFuture<>();
@@ -42,7 +42,7 @@ public final class TaskGroup {
 
     /** @param abandonmentCheck polled before and after each time slice; the group stops once it returns true */
     public TaskGroup(
-            TaskScheduler.QueryQueue queue, Consumer<Throwable> errorHandler, BooleanSupplier abandonmentCheck) {
+            QueryQueue queue, Consumer<Throwable> errorHandler, BooleanSupplier abandonmentCheck) {
         this.queue = queue;
         this.errorHandler = errorHandler;
         this.abandonmentCheck = abandonmentCheck;
@@ -178,7 +178,7 @@ public final class TaskGroup {
         releaseReference();
     }
 
-    TaskScheduler.QueryQueue getQueue() {
+    QueryQueue getQueue() {
         return queue;
     }
 

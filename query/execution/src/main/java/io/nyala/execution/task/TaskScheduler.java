@@ -5,146 +5,81 @@ import io.nyala.common.FatalErrors;
 import io.nyala.common.share.ShareOwner;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed pool that runs tasks in short time slices, in the order of a GroupQueue.
+ * A fixed pool that runs queries in short time slices. A thread runs the successive tasks of one query for a whole slice,
+ * and a submitter hands a query directly to an idle thread. So only queries that find all threads busy pass the run queue,
+ * once per slice, and a submitter never waits for its lock. See journal/large-workers.md.
  */
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    private final int threadCount;
+    private final List<Slot> slots;
+    private final IdleThreads idleThreads;
+    private final LongAdder runnableTaskCount = new LongAdder();
     private final ReentrantLock lock = new ReentrantLock();
 
     @GuardedBy("lock")
-    private final GroupQueue<QueryQueue> runnableQueries = new GroupQueue<>(System.nanoTime());
+    private final GroupQueue<QueryQueue> runQueue = new GroupQueue<>(System.nanoTime());
 
-    /** A stack, so that the thread with the warmest cache is woken first. */
-    @GuardedBy("lock")
-    private final Deque<PoolThread> idleThreads = new ArrayDeque<>();
+    /** The next holder of lock moves them to runQueue. */
+    private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
-    @GuardedBy("lock")
-    private int startedThreadCount;
+    /** The queries in arrivals and runQueue. */
+    private final AtomicInteger waitingQueryCount = new AtomicInteger();
 
-    @GuardedBy("lock")
-    private int runnableTaskCount;
-
-    @GuardedBy("lock")
-    private boolean isClosed;
-
-    /** Whether the waiting queries outside the long lane outnumbered the threads, when a thread last took a task. */
+    /** Whether the waiting queries outside the long lanes outnumbered the threads, when a thread last took one. */
     private volatile boolean hasBacklog;
 
-    /** The runnable tasks and the time accounts of one query. The scheduler's lock guards the fields. */
-    public final class QueryQueue {
-        private final Deque<Task> tasks = new ArrayDeque<>();
+    private volatile boolean isClosed;
 
-        private final Deque<Task> deferredTasks = new ArrayDeque<>(0);
-        private final ShareOwner owner;
-        private final RunQueue.Priority priority;
-        private long enqueueNanos;
-        private int runningTaskCount;
-        private final AtomicLong cpuNanos = new AtomicLong();
-        private final AtomicLong queuedNanos = new AtomicLong();
-        private final AtomicLong starvedNanos = new AtomicLong();
+    private record Arrival(QueryQueue query, long arrivalNanos) {}
 
-        /** When runningTaskCount last became positive, or a slice last ended. */
-        private long accountedNanos;
-        /** The elapsed time of the running slices up to accountedNanos, less the processor time of the ended ones. */
-        private long deficitNanos;
+    /** The position of one thread. Whoever has claimed index in idleThreads may write the fields. */
+    private static final class Slot {
+        final int index;
 
-        private QueryQueue(ShareOwner owner, RunQueue.Priority priority) {
-            this.owner = owner;
-            this.priority = priority;
-        }
+        /** Null until the first need, and after the thread has exited. */
+        @Nullable
+        Thread thread;
 
-        public ShareOwner getOwner() {
-            return owner;
-        }
+        /** The query that has a claim for the woken thread, or null if it should poll the run queue. */
+        @Nullable
+        QueryQueue handedQuery;
 
-        public long getCpuNanos() {
-            return cpuNanos.get();
-        }
+        volatile boolean isWoken;
 
-        /** Includes the current wait, so that the worker's load shows a backlog before it is served. */
-        public long getQueuedNanos() {
-            lock.lock();
-            try {
-                return queuedNanos.get() + (runningTaskCount == 0 && !isEmpty() ? System.nanoTime() - enqueueNanos : 0);
-            } finally {
-                lock.unlock();
-            }
-        }
-
-        public long getStarvedNanos() {
-            return starvedNanos.get();
-        }
-
-        int getThreadCount() {
-            return threadCount;
-        }
-
-        boolean hasBacklog() {
-            return hasBacklog;
-        }
-
-        void submitTask(Task task) {
-            PoolThread idleThread = null;
-            lock.lock();
-            try {
-                addTask(this, task);
-                // A pool thread's task usually ends right after it submits a successor, so that thread takes it.
-                if (!(Thread.currentThread() instanceof PoolThread) || runnableTaskCount > 1) {
-                    idleThread = claimIdleThread();
-                }
-            } finally {
-                lock.unlock();
-            }
-            LockSupport.unpark(idleThread);
-        }
-
-        /** Queues all of newTasks before any of them runs. */
-        void submitTasks(List<Task> newTasks) {
-            lock.lock();
-            try {
-                newTasks.forEach(this::submitTask);
-            } finally {
-                lock.unlock();
-            }
-        }
-
-        /** Overlapping slices count as one interval, and the processor time of all of them is subtracted from it. */
-        private void recordSliceEnd(long sliceCpuNanos, long nowNanos) {
-            long oldDeficitNanos = deficitNanos;
-            deficitNanos += nowNanos - accountedNanos - sliceCpuNanos;
-            accountedNanos = nowNanos;
-            starvedNanos.addAndGet(Math.max(0, deficitNanos) - Math.max(0, oldDeficitNanos));
-            if (--runningTaskCount == 0) {
-                enqueueNanos = nowNanos;
-                deficitNanos = 0;
-            }
-        }
-
-        private boolean isEmpty() {
-            return tasks.isEmpty() && deferredTasks.isEmpty();
+        Slot(int index) {
+            this.index = index;
         }
     }
 
     private final class PoolThread extends Thread {
-        private volatile boolean isIdle;
-        private long lastSliceNanos;
+        private final Slot slot;
+        private @Nullable QueryQueue currentQuery;
+        private boolean hasClaim;
+
+        /** The processor time of currentQuery that runQueue has not recorded. */
+        private long sliceCpuNanos;
+
+        /** Reading the processor time is a system call, so the end of one task is the start of the next. */
+        private long lastCpuNanos;
 
         @SuppressWarnings("ThreadPriorityCheck")
-        PoolThread(int index) {
-            super("query-" + index);
+        PoolThread(Slot slot) {
+            super("query-" + slot.index);
+            this.slot = slot;
             setDaemon(true);
             // Lets the threads that pass messages preempt this one. See journal/jvm-options.md.
             setPriority(MIN_PRIORITY);
@@ -152,149 +87,196 @@ public final class TaskScheduler implements AutoCloseable {
 
         @Override
         public void run() {
-            FatalErrors.wrapEssential(() -> runTasks(this)).run();
+            FatalErrors.wrapEssential(this::runQueries).run();
+        }
+
+        private void runQueries() {
+            lastCpuNanos = THREADS.getCurrentThreadCpuTime();
+            do {
+                currentQuery = slot.handedQuery;
+                slot.handedQuery = null;
+                hasClaim = currentQuery != null;
+                do {
+                    if (currentQuery != null) {
+                        runSlice(currentQuery);
+                    }
+                    chooseQuery();
+                } while (currentQuery != null);
+            } while (awaitWork());
+        }
+
+        private void runSlice(QueryQueue query) {
+            long startNanos = System.nanoTime();
+            long deadlineNanos = startNanos + TIME_SLICE_NANOS;
+            boolean isRunnable;
+            do {
+                Task task = query.startTask(hasClaim);
+                hasClaim = false;
+                if (task == null) {
+                    return;
+                }
+                isRunnable = task.runTimeSlice(deadlineNanos);
+                long cpuNanos = THREADS.getCurrentThreadCpuTime() - lastCpuNanos;
+                lastCpuNanos += cpuNanos;
+                sliceCpuNanos += cpuNanos;
+                long endNanos = System.nanoTime();
+                hasClaim = query.endSlice(isRunnable ? task : null, hasClaim, startNanos, endNanos, cpuNanos);
+                startNanos = endNanos;
+            } while (hasClaim && !isRunnable && startNanos - deadlineNanos < 0);
+        }
+
+        /** Charges the last slice, and replaces currentQuery unless it has a task and no other query waits. */
+        private void chooseQuery() {
+            QueryQueue previous = currentQuery;
+            boolean isContended = waitingQueryCount.get() > 0;
+            boolean continues = hasClaim && !isContended;
+            if (previous != null && hasClaim && isContended) {
+                hasClaim = false;
+                if (previous.releaseClaim()) {
+                    addArrival(previous);
+                }
+            }
+            currentQuery = continues ? previous : null;
+            long cpuNanos = sliceCpuNanos;
+            sliceCpuNanos = 0;
+            if (isContended) {
+                lock.lock();
+            } else if (!lock.tryLock()) {
+                // The slice has delayed no other query, so its charge is not worth a wait.
+                return;
+            }
+            try {
+                long nowNanos = System.nanoTime();
+                if (previous != null && cpuNanos > 0) {
+                    runQueue.recordSlice(previous.getOwner(), cpuNanos, nowNanos);
+                }
+                if (!continues) {
+                    currentQuery = pollQuery(nowNanos);
+                }
+            } finally {
+                lock.unlock();
+            }
+            wakeThreadForBacklog();
+        }
+
+        /** Returns false if this thread should exit. */
+        private boolean awaitWork() {
+            boolean isExiting = isClosed;
+            slot.isWoken = false;
+            slot.thread = isExiting ? null : this;
+            idleThreads.addThread(slot.index);
+            // enqueueQuery and close make their two steps in the opposite order, so one side sees the other.
+            if ((waitingQueryCount.get() > 0 || isClosed != isExiting) && idleThreads.claimThread(slot.index)) {
+                return true;
+            }
+            while (!isExiting && !slot.isWoken) {
+                LockSupport.park(this);
+            }
+            return !isExiting;
         }
     }
 
     public TaskScheduler(int threadCount) {
-        this.threadCount = threadCount;
+        slots = IntStream.range(0, threadCount).mapToObj(Slot::new).toList();
+        idleThreads = new IdleThreads(threadCount);
     }
 
     /** The parameters are those of QueryShare. */
     public QueryQueue createQueue(ShareOwner owner, boolean isBackground, long delayNanos) {
         return new QueryQueue(
-                owner, new RunQueue.Priority(owner.roleId(), isBackground, delayNanos, System.nanoTime()));
+                this, owner, new QueryOrder.Priority(owner.roleId(), isBackground, delayNanos, System.nanoTime()));
     }
 
     /** Returns the number of tasks that wait for a thread. */
     public int getRunnableTaskCount() {
-        lock.lock();
-        try {
-            return runnableTaskCount;
-        } finally {
-            lock.unlock();
-        }
+        return Math.max(0, runnableTaskCount.intValue());
     }
 
     /** Lets each thread exit once no task is runnable. Tasks submitted later still run. */
     @Override
     public void close() {
-        lock.lock();
-        try {
-            isClosed = true;
-            while (!idleThreads.isEmpty()) {
-                LockSupport.unpark(claimIdleThread());
+        isClosed = true;
+        for (Slot slot : slots) {
+            if (!idleThreads.claimThread(slot.index)) {
+                continue;
             }
-        } finally {
-            lock.unlock();
+            if (slot.thread == null) {
+                idleThreads.addThread(slot.index);
+            } else {
+                wakeThread(slot.index, null);
+            }
+        }
+        wakeThreadForBacklog();
+    }
+
+    int getThreadCount() {
+        return slots.size();
+    }
+
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
+    void addRunnableTasks(int deltaCount) {
+        runnableTaskCount.add(deltaCount);
+    }
+
+    /** Returns true at most once per task, and only on a pool thread that is running query. */
+    boolean claimForCurrentThread(QueryQueue query) {
+        if (Thread.currentThread() instanceof PoolThread thread && thread.currentQuery == query && !thread.hasClaim) {
+            thread.hasClaim = true;
+            return true;
+        }
+        return false;
+    }
+
+    /** Returns an index that the caller must pass to wakeThread, or IdleThreads.NONE. */
+    int claimIdleThread() {
+        return idleThreads.claimFirstThread();
+    }
+
+    void wakeThread(int threadIndex, @Nullable QueryQueue query) {
+        Slot slot = slots.get(threadIndex);
+        Thread thread = slot.thread;
+        slot.handedQuery = query;
+        slot.isWoken = true;
+        if (thread == null) {
+            new PoolThread(slot).start();
+        } else {
+            LockSupport.unpark(thread);
         }
     }
 
-    private void runTasks(PoolThread thread) {
-        Task task = exchangeTask(thread, null, false);
-        // Reading the processor time is a system call, so the end of one slice is the start of the next.
-        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-        while (task != null || thread.isIdle || !tryExit()) {
-            boolean isRunnable = false;
-            if (task != null) {
-                long startNanos = System.nanoTime();
-                isRunnable = task.runTimeSlice(startNanos + TIME_SLICE_NANOS);
-                long cpuNanos = THREADS.getCurrentThreadCpuTime() - startCpuNanos;
-                startCpuNanos += cpuNanos;
-                task.getQueue().cpuNanos.addAndGet(cpuNanos);
-                thread.lastSliceNanos = cpuNanos;
-                // The rest of the slice went to other threads, to collections or to the host of a virtual machine.
-                task.getQueue().queuedNanos.addAndGet(Math.max(0, System.nanoTime() - startNanos - cpuNanos));
-            }
-            while (thread.isIdle) {
-                LockSupport.park(this);
-            }
-            task = exchangeTask(thread, task, isRunnable);
-        }
+    void enqueueQuery(QueryQueue query) {
+        addArrival(query);
+        wakeThreadForBacklog();
     }
 
-    private boolean tryExit() {
-        lock.lock();
-        try {
-            boolean isExiting = isClosed && runnableTaskCount == 0;
-            startedThreadCount -= isExiting ? 1 : 0;
-            return isExiting;
-        } finally {
-            lock.unlock();
-        }
+    private void addArrival(QueryQueue query) {
+        arrivals.add(new Arrival(query, System.nanoTime()));
+        waitingQueryCount.incrementAndGet();
     }
 
-    /** Requeues previousTask if it is runnable, and returns the next task, or null after marking thread idle. */
-    private @Nullable Task exchangeTask(PoolThread thread, @Nullable Task previousTask, boolean isRunnable) {
-        PoolThread idleThread = null;
-        lock.lock();
-        try {
-            if (previousTask != null) {
-                QueryQueue previousQueue = previousTask.getQueue();
-                runnableQueries.recordSlice(previousQueue.owner, thread.lastSliceNanos);
-                previousQueue.recordSliceEnd(thread.lastSliceNanos, System.nanoTime());
-                if (isRunnable) {
-                    addTask(previousQueue, previousTask);
-                }
-            }
-            QueryQueue queue = runnableQueries.pollQuery(System.nanoTime());
-            hasBacklog = runnableQueries.getForegroundQueryCount() > threadCount;
-            if (queue == null) {
-                if (!isClosed) {
-                    thread.isIdle = true;
-                    idleThreads.push(thread);
-                }
-                return null;
-            }
-            Task task = removeTask(queue);
-            idleThread = runnableTaskCount > 0 ? claimIdleThread() : null;
-            return task;
-        } finally {
-            lock.unlock();
-            LockSupport.unpark(idleThread);
+    private void wakeThreadForBacklog() {
+        int threadIndex = waitingQueryCount.get() > 0 ? claimIdleThread() : IdleThreads.NONE;
+        if (threadIndex != IdleThreads.NONE) {
+            wakeThread(threadIndex, null);
         }
     }
 
     @GuardedBy("lock")
-    private void addTask(QueryQueue queue, Task task) {
-        if (queue.isEmpty()) {
-            enqueueQuery(queue, System.nanoTime());
+    private @Nullable QueryQueue pollQuery(long nowNanos) {
+        for (Arrival arrival = arrivals.poll(); arrival != null; arrival = arrivals.poll()) {
+            QueryQueue query = arrival.query();
+            runQueue.addQuery(query, query.getOwner(), query.priority, query.getCpuNanos(), arrival.arrivalNanos());
         }
-        (task.isDeferred() ? queue.deferredTasks : queue.tasks).add(task);
-        runnableTaskCount++;
-    }
-
-    @GuardedBy("lock")
-    private Task removeTask(QueryQueue queue) {
-        long nowNanos = System.nanoTime();
-        Task task = (queue.tasks.isEmpty() ? queue.deferredTasks : queue.tasks).remove();
-        runnableTaskCount--;
-        if (queue.runningTaskCount++ == 0) {
-            queue.queuedNanos.addAndGet(nowNanos - queue.enqueueNanos);
-            queue.starvedNanos.addAndGet(nowNanos - queue.enqueueNanos);
-            queue.accountedNanos = nowNanos;
+        QueryQueue query = runQueue.pollQuery(nowNanos);
+        if (query != null) {
+            waitingQueryCount.decrementAndGet();
         }
-        if (!queue.isEmpty()) {
-            enqueueQuery(queue, nowNanos);
+        if (hasBacklog != runQueue.getForegroundQueryCount() > slots.size()) {
+            hasBacklog = !hasBacklog();
         }
-        return task;
-    }
-
-    @GuardedBy("lock")
-    private void enqueueQuery(QueryQueue queue, long nowNanos) {
-        queue.enqueueNanos = nowNanos;
-        runnableQueries.addQuery(queue, queue.owner, queue.priority, queue.getCpuNanos(), nowNanos);
-    }
-
-    /** Returns an idle thread for the caller to unpark. Threads are started on first need. */
-    @GuardedBy("lock")
-    private @Nullable PoolThread claimIdleThread() {
-        PoolThread thread = idleThreads.poll();
-        if (thread != null) {
-            thread.isIdle = false;
-        } else if (startedThreadCount < threadCount) {
-            new PoolThread(startedThreadCount++).start();
-        }
-        return thread;
+        return query;
     }
 }

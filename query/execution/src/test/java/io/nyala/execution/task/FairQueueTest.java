@@ -43,11 +43,11 @@ class FairQueueTest {
         for (long startNanos = 10; startNanos > 0; startNanos--) {
             startTimes.addQuery(
                     startNanos,
-                    new RunQueue.Priority(1, false, 0, startNanos),
-                    (11 - startNanos) * RunQueue.UNORDERED_CPU_NANOS,
+                    new QueryOrder.Priority(1, false, 0, startNanos),
+                    (11 - startNanos) * QueryOrder.UNORDERED_CPU_NANOS,
                     20);
         }
-        startTimes.addQuery(20L, new RunQueue.Priority(1, false, 0, 20), 0, 20);
+        startTimes.addQuery(20L, new QueryOrder.Priority(1, false, 0, 20), 0, 20);
 
         assertThat(Stream.generate(() -> startTimes.pollQuery(20)).limit(8))
                 .containsExactly(20L, 10L, 9L, 8L, 7L, 1L, 2L, 3L);
@@ -106,12 +106,12 @@ class FairQueueTest {
         Query report = new Query(1, Lane.LONG);
         addQueries(1, report);
         addQueries(5, new Query(1, Lane.SHORT));
-        runSlices(50 * RunQueue.LONG_LANE_PERIOD);
+        runSlices(50 * QueryOrder.LONG_LANE_PERIOD);
         Query lookup = new Query(2, Lane.SHORT);
         addQueries(1, lookup);
         assertThat(queue.pollQuery(nowNanos)).isEqualTo(lookup);
 
-        assertThat(Collections.frequency(runSlices(100 * RunQueue.LONG_LANE_PERIOD), report))
+        assertThat(Collections.frequency(runSlices(100 * QueryOrder.LONG_LANE_PERIOD), report))
                 .isBetween(90, 110);
     }
 
@@ -130,6 +130,32 @@ class FairQueueTest {
     }
 
     @Test
+    void useOfManyThreadsWithoutAWaitingQueryIsNoDebt() {
+        for (int sliceIndex = 0; sliceIndex < 100_000; sliceIndex++) {
+            nowNanos += SLICE_NANOS / 64;
+            queue.recordSlice(1, 1, SLICE_NANOS, nowNanos);
+        }
+        Query earlier = new Query(1, Lane.SHORT);
+        addQueries(1, earlier);
+        addQueries(1, new Query(2, Lane.SHORT));
+
+        assertThat(runSlices(20)).doesNotContain(earlier);
+        assertThat(Collections.frequency(runSlices(2000), earlier)).isBetween(900, 1100);
+    }
+
+    @Test
+    void aLookupOvertakesTheLargeQueriesOfManyEquallyServedRoles() {
+        for (int roleId = 0; roleId < 400; roleId++) {
+            addQueries(1, new Query(roleId, Lane.BATCH));
+        }
+        runSlices(100);
+        Query lookup = new Query(399, Lane.SHORT);
+        addQueries(1, lookup);
+
+        assertThat(runSlices(1)).containsOnly(lookup);
+    }
+
+    @Test
     void everyAddedQueryIsPolledOnce() {
         Random random = new Random(1);
         List<Query> waitingQueries = new ArrayList<>();
@@ -143,13 +169,13 @@ class FairQueueTest {
             } else {
                 Query query = queue.pollQuery(nowNanos);
                 assertThat(waitingQueries.remove(query)).isTrue();
-                queue.recordSlice(query.roleId(), 1, random.nextLong(30 * SLICE_NANOS));
+                queue.recordSlice(query.roleId(), 1, random.nextLong(30 * SLICE_NANOS), nowNanos);
             }
         }
     }
 
     private void addQueries(int queryCount, Query query) {
-        RunQueue.Priority priority = new RunQueue.Priority(
+        QueryOrder.Priority priority = new QueryOrder.Priority(
                 query.roleId(), query.lane() == Lane.LONG, query.lane() == Lane.BATCH ? SLICE_NANOS : 0, nowNanos);
         for (int index = 0; index < queryCount; index++) {
             queue.addQuery(query, priority, 0, nowNanos);
@@ -161,7 +187,7 @@ class FairQueueTest {
         while (order.size() < sliceCount) {
             Query query = queue.pollQuery(nowNanos);
             nowNanos += SLICE_NANOS;
-            queue.recordSlice(query.roleId(), 1, SLICE_NANOS);
+            queue.recordSlice(query.roleId(), 1, SLICE_NANOS, nowNanos);
             addQueries(1, query);
             order.add(query);
         }

@@ -57,7 +57,7 @@ class GroupQueueTest {
     }
 
     private void addQueries(int queryCount, Query query) {
-        RunQueue.Priority priority = new RunQueue.Priority(query.owner().roleId(), query.isLong(), 0, nowNanos);
+        QueryOrder.Priority priority = new QueryOrder.Priority(query.owner().roleId(), query.isLong(), 0, nowNanos);
         IntStream.range(0, queryCount).forEach(_ -> queue.addQuery(query, query.owner(), priority, 0, nowNanos));
     }
 
@@ -66,7 +66,7 @@ class GroupQueueTest {
         while (queries.size() < sliceCount) {
             Query query = queue.pollQuery(nowNanos);
             nowNanos += SLICE_NANOS;
-            queue.recordSlice(query.owner(), SLICE_NANOS);
+            queue.recordSlice(query.owner(), SLICE_NANOS, nowNanos);
             addQueries(1, query);
             queries.add(query);
         }

@@ -8,12 +8,16 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TaskSchedulerTest {
@@ -83,7 +87,7 @@ class TaskSchedulerTest {
     @Test
     void countsTheStarvedTimeOfOverlappingSlicesOnce() throws InterruptedException {
         long startNanos = System.nanoTime();
-        TaskScheduler.QueryQueue queue = scheduler.createQueue(ShareOwner.SYSTEM, false, 0);
+        QueryQueue queue = scheduler.createQueue(ShareOwner.SYSTEM, false, 0);
         TaskGroup group = new TaskGroup(queue, reportedError::complete, () -> false);
         CompletableFuture<Void> secondTaskStarted = new CompletableFuture<>();
         CompletableFuture<Void> delay =
@@ -110,11 +114,43 @@ class TaskSchedulerTest {
             });
             started.join();
         }
-        TaskScheduler.QueryQueue queue = scheduler.createQueue(ShareOwner.SYSTEM, false, 0);
+        QueryQueue queue = scheduler.createQueue(ShareOwner.SYSTEM, false, 0);
         new TaskGroup(queue, reportedError::complete, () -> false).submitAction(TaskGroup.READY, () -> {});
         long queuedNanos = queue.getQueuedNanos();
         release.complete(null);
         assertThat(queuedNanos).isPositive();
+    }
+
+    /** Covers the races between a submitter and a thread that becomes idle or exits. A lost wake-up would hang. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "3, false", "70, false", "3, true"})
+    void runsEveryTaskOfConcurrentSubmitters(int threadCount, boolean isClosed) {
+        try (TaskScheduler pool = new TaskScheduler(threadCount);
+                ExecutorService submitters = Executors.newFixedThreadPool(4)) {
+            if (isClosed) {
+                pool.close();
+            }
+            IntStream.range(0, 4)
+                    .mapToObj(roleId -> CompletableFuture.runAsync(() -> runQueries(pool, roleId), submitters))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            assertThat(pool.getRunnableTaskCount()).isZero();
+        }
+    }
+
+    private void runQueries(TaskScheduler pool, int roleId) {
+        for (int queryIndex = 0; queryIndex < 3000; queryIndex++) {
+            TaskGroup group = new TaskGroup(
+                    pool.createQueue(ShareOwner.ofRole(roleId), false, 0), reportedError::complete, () -> false);
+            int jobCount = queryIndex % 5;
+            AtomicInteger runCount = new AtomicInteger();
+            group.submitAction(
+                    TaskGroup.READY,
+                    () -> group.submitAction(
+                            group.runInParallel(jobCount, _ -> runCount.incrementAndGet()), group::stopTasks));
+            group.getTerminationFuture().join();
+            assertThat(runCount).hasValue(jobCount);
+        }
     }
 
     private TaskGroup createGroup() {

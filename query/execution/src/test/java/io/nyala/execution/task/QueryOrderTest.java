@@ -8,27 +8,27 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class RunQueueTest {
+class QueryOrderTest {
     private static final long SLICE_NANOS = 2_000_000;
 
-    private record Query(RunQueue.Priority priority, long cpuNanos) {
+    private record Query(QueryOrder.Priority priority, long cpuNanos) {
         Query(int roleId, boolean isBackground, long cpuNanos) {
-            this(new RunQueue.Priority(roleId, isBackground, 0, 0), cpuNanos);
+            this(new QueryOrder.Priority(roleId, isBackground, 0, 0), cpuNanos);
         }
     }
 
-    private final RunQueue<Query> queue = new RunQueue<>();
+    private final FairQueue<Query> queue = new FairQueue<>(0);
     private long nowNanos;
 
     @Test
     void aShortQueryOvertakesAnyNumberOfLongOnesButDoesNotStarveThem() {
-        addQueries(500, new Query(1, false, RunQueue.SHORT_LANE_CPU_NANOS));
+        addQueries(500, new Query(1, false, QueryOrder.SHORT_LANE_CPU_NANOS));
         addQueries(500, new Query(1, true, 0));
         runSlices(2000);
-        Query shortQuery = new Query(1, false, RunQueue.SHORT_LANE_CPU_NANOS - 1);
+        Query shortQuery = new Query(1, false, QueryOrder.SHORT_LANE_CPU_NANOS - 1);
         addQueries(1, shortQuery);
 
-        assertThat(runSlices(RunQueue.LONG_LANE_PERIOD - 1)).containsOnly(shortQuery);
+        assertThat(runSlices(QueryOrder.LONG_LANE_PERIOD - 1)).containsOnly(shortQuery);
         assertThat(runSlices(1)).doesNotContain(shortQuery);
     }
 
@@ -38,6 +38,7 @@ class RunQueueTest {
         runSlices(10_000);
         Query single = new Query(2, false, Long.MAX_VALUE / 8);
         addQueries(1, single);
+        runSlices((int) (2 * FairQueue.MAX_CREDIT_NANOS / SLICE_NANOS));
 
         assertThat(Collections.frequency(runSlices(100), single)).isBetween(49, 51);
     }
@@ -68,7 +69,7 @@ class RunQueueTest {
     @Test
     void noLargeQueryIsOvertakenAfterTheMaximumDelay() {
         Query expensive = startLargeQuery(5000);
-        nowNanos += BatchLane.MAX_DELAY_NANOS;
+        nowNanos += QueryOrder.MAX_BATCH_DELAY_NANOS;
         Query cheap = startLargeQuery(50);
 
         assertThat(pollQueries(2)).containsExactly(expensive, cheap);
@@ -80,24 +81,24 @@ class RunQueueTest {
         runSlices(1000);
         addQueries(20, new Query(1, false, 0));
 
-        assertThat(Collections.frequency(runSlices(10 * RunQueue.BATCH_LANE_PERIOD), large))
+        assertThat(Collections.frequency(runSlices(10 * QueryOrder.BATCH_LANE_PERIOD), large))
                 .isEqualTo(10);
     }
 
     @Test
     void aLargeQueryOvertakesLongOnesButDoesNotStarveThem() {
-        addQueries(5, new Query(1, false, RunQueue.SHORT_LANE_CPU_NANOS));
+        addQueries(5, new Query(1, false, QueryOrder.SHORT_LANE_CPU_NANOS));
         Query large = startLargeQuery(1000);
 
-        assertThat(runSlices(RunQueue.LONG_LANE_PERIOD - 1)).containsOnly(large);
+        assertThat(runSlices(QueryOrder.LONG_LANE_PERIOD - 1)).containsOnly(large);
         assertThat(runSlices(1)).doesNotContain(large);
     }
 
     @Test
     void aSmallQueryFinishesItsTasksBeforeNewerOnesStart() {
-        Query older = new Query(new RunQueue.Priority(1, false, 0, nowNanos), 1_000_000);
+        Query older = new Query(new QueryOrder.Priority(1, false, 0, nowNanos), 1_000_000);
         nowNanos += 10_000_000;
-        addQueries(5, new Query(new RunQueue.Priority(1, false, 0, nowNanos), 0));
+        addQueries(5, new Query(new QueryOrder.Priority(1, false, 0, nowNanos), 0));
         addQueries(1, older);
 
         assertThat(runSlices(5)).containsOnly(older);
@@ -107,9 +108,9 @@ class RunQueueTest {
     void largeQueriesOfTheLongLaneRunOldestFirstAndLeaveALongerOneItsShare() {
         List<Query> queries = Stream.of(2, 1, 3)
                 .map(startNanos ->
-                        new Query(new RunQueue.Priority(1, false, 1, startNanos), RunQueue.SHORT_LANE_CPU_NANOS))
+                        new Query(new QueryOrder.Priority(1, false, 1, startNanos), QueryOrder.SHORT_LANE_CPU_NANOS))
                 .toList();
-        Query longer = new Query(new RunQueue.Priority(1, false, 1, 0), RunQueue.ORDERED_CPU_NANOS);
+        Query longer = new Query(new QueryOrder.Priority(1, false, 1, 0), QueryOrder.ORDERED_CPU_NANOS);
         queries.forEach(query -> addQueries(1, query));
         addQueries(1, longer);
         runSlices(100);
@@ -119,13 +120,16 @@ class RunQueueTest {
     }
 
     private Query startLargeQuery(long delayMillis) {
-        Query query = new Query(new RunQueue.Priority(1, false, delayMillis * 1_000_000, nowNanos), 0);
+        Query query = new Query(new QueryOrder.Priority(1, false, delayMillis * 1_000_000, nowNanos), 0);
         addQueries(1, query);
         return query;
     }
 
     private List<Query> pollQueries(int queryCount) {
-        return Stream.generate(() -> queue.pollQuery(nowNanos))
+        return Stream.generate(() -> {
+                    nowNanos += FairQueue.SWEEP_INTERVAL_NANOS;
+                    return queue.pollQuery(nowNanos);
+                })
                 .limit(queryCount)
                 .toList();
     }
@@ -141,7 +145,7 @@ class RunQueueTest {
         while (order.size() < sliceCount) {
             Query query = queue.pollQuery(nowNanos);
             nowNanos += SLICE_NANOS;
-            queue.recordSlice(query.priority().roleId(), SLICE_NANOS);
+            queue.recordSlice(query.priority().roleId(), 1, SLICE_NANOS, nowNanos);
             addQueries(1, query);
             order.add(query);
         }
