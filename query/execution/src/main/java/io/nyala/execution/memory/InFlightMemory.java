@@ -6,7 +6,7 @@ package io.nyala.execution.memory;
  * Used by one thread at a time.
  */
 public final class InFlightMemory implements AutoCloseable {
-    /** The pool's lock is taken only when the peak crosses a multiple of this size. */
+    /** The accounts change only when the peak crosses a multiple of this size. */
     private static final long GRANULE_BYTES = 64 << 10;
 
     private final QueryMemory query;

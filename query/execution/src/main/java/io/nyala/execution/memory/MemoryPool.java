@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>When it fills up, the largest revocable reservations are revoked, and their writers wait for that. A revocation
  * needs only the local disk, so this wait cannot be part of a deadlock. Memory that is not revocable is pinned. A query
  * fails only if pinned memory alone exceeds a limit.
+ *
+ * <p>The pool's counts are atomic, and a change takes only its query's monitor. The pool's monitor is for grants, and for
+ * the decisions of a full pool.
  */
 public final class MemoryPool {
     static final CompletableFuture<Void> READY = CompletableFuture.completedFuture(null);
@@ -41,16 +46,16 @@ public final class MemoryPool {
 
     private final MemoryAccount account;
     private final MemoryQuota readQuota;
-    private final Set<QueryMemory> queries = new HashSet<>();
+    private final Set<QueryMemory> queries = ConcurrentHashMap.newKeySet();
 
     @GuardedBy("this")
     private final Set<QueryMemory> throttledQueries = new HashSet<>();
 
     private final Deque<Waiter> waiters = new ArrayDeque<>();
-    /** The sum of QueryMemory.ungrownBytes. The monitor guards it. */
-    private long ungrownBytes;
+    /** The sum of QueryMemory.ungrownBytes. */
+    private final AtomicLong ungrownBytes = new AtomicLong();
 
-    private volatile boolean isUnderPressure;
+    private volatile boolean hasWaiters;
     private volatile boolean hasRevocations;
 
     private record Waiter(MemoryReservation reservation, long byteCount, CompletableFuture<Void> future) {}
@@ -91,50 +96,50 @@ public final class MemoryPool {
         return account.limitBytes;
     }
 
-    public synchronized long getReservedBytes() {
-        return account.reservedBytes;
+    public long getReservedBytes() {
+        return account.getReservedBytes();
     }
 
     /** Returns the reserved bytes without those of shared reservations. */
-    public synchronized long getQueryBytes() {
+    public long getQueryBytes() {
         return queries.stream()
                 .filter(query -> !query.isShared)
-                .mapToLong(query -> query.account.reservedBytes)
+                .mapToLong(query -> query.account.getReservedBytes())
                 .sum();
     }
 
     /** Returns the reserved bytes that cannot be revoked. */
-    public synchronized long getPinnedBytes() {
+    public long getPinnedBytes() {
         return account.getPinnedBytes();
     }
 
     /** Returns the pinned bytes, and the pages and batches that queries hold outside the pool. */
-    public synchronized long getUnspillableBytes() {
-        return account.getPinnedBytes()
-                + queries.stream()
-                        .mapToLong(query -> query.uncoveredPageBytes + query.inFlightBytes)
-                        .sum();
+    public long getUnspillableBytes() {
+        return account.getPinnedBytes() + account.unreservedBytes.get();
     }
 
     /** Whether so much is pinned that working sets get only their minimum, and buffers should shrink. */
     public boolean isUnderPressure() {
-        return isUnderPressure;
+        return account.getGrantableBytes() < 0;
     }
 
     /** Charges the current size of reservation. Throws OUT_OF_MEMORY if it is pinned and exceeds a limit. */
     void updateCharge(MemoryReservation reservation) {
-        changeAccounts(reservation.query, actions -> {
-            long deltaBytes = reservation.computeCharge() - reservation.chargedBytes;
-            if (deltaBytes > 0 && reservation.revoker == null && !reservation.query.isShared) {
-                checkPinnedGrowth(reservation, deltaBytes, actions);
-            }
-            chargeReservation(reservation);
-        });
+        QueryMemory query = reservation.query;
+        boolean[] isPoolFull = {false};
+        changeQuery(query, _ -> isPoolFull[0] = !tryChargeReservation(reservation));
+        if (isPoolFull[0]) {
+            changePool(query, actions -> {
+                if (!tryChargeReservation(reservation)) {
+                    pinBeyondLimit(reservation, actions);
+                }
+            });
+        }
     }
 
     /** Sets the floor of reservation to maxBytes, or to as much as is grantable if that is at least minBytes. */
     void grantBytes(MemoryReservation reservation, long minBytes, long maxBytes) {
-        changeAccounts(reservation.query, _ -> {
+        changePool(reservation.query, _ -> {
             long grantableBytes = reservation.chargedBytes
                     + Math.min(account.getGrantableBytes(), reservation.query.account.getGrantableBytes());
             if (grantableBytes >= minBytes) {
@@ -145,18 +150,21 @@ public final class MemoryPool {
     }
 
     void setUncoveredPageBytes(QueryMemory query, long byteCount) {
-        changeAccounts(query, _ -> query.uncoveredPageBytes = byteCount);
+        changeQuery(query, _ -> {
+            addUnreservedBytes(query, byteCount - query.uncoveredPageBytes);
+            query.uncoveredPageBytes = byteCount;
+        });
     }
 
     void addInFlightBytes(QueryMemory query, long deltaBytes) {
-        changeAccounts(query, _ -> {
-            queries.add(query);
+        changeQuery(query, _ -> {
+            addUnreservedBytes(query, deltaBytes);
             query.inFlightBytes += deltaBytes;
         });
     }
 
     void markGrown(QueryMemory query) {
-        changeAccounts(query, actions -> recordGrowth(query, actions));
+        changeQuery(query, actions -> recordGrowth(query, actions));
     }
 
     CompletableFuture<Void> enqueueWaiter(MemoryReservation reservation, long byteCount) {
@@ -164,20 +172,19 @@ public final class MemoryPool {
         if (byteCount > reservation.query.account.limitBytes) {
             return CompletableFuture.failedFuture(createQueryLimitError(reservation));
         }
-        if (!changeAccounts(reservation.query, _ -> waiters.add(waiter))) {
+        if (!changePool(reservation.query, _ -> waiters.add(waiter))) {
             waiter.future.cancel(false);
         }
         waiter.future.exceptionally(_ -> {
-            changeAccounts(reservation.query, _ -> waiters.remove(waiter));
+            changePool(reservation.query, _ -> waiters.remove(waiter));
             return null;
         });
         return waiter.future;
     }
 
     void pinReservation(MemoryReservation reservation) {
-        changeAccounts(reservation.query, _ -> {
+        changePool(reservation.query, _ -> {
             addCharge(reservation, -reservation.chargedBytes);
-            reservation.query.revocableReservations.remove(reservation);
             reservation.revoker = null;
             reservation.isRevoking = false;
             chargeReservation(reservation);
@@ -199,46 +206,73 @@ public final class MemoryPool {
     }
 
     void releaseQuery(QueryMemory query) {
-        changeAccounts(query, actions -> {
+        changeQuery(query, _ -> {
             queries.remove(query);
-            account.reservedBytes -= query.account.reservedBytes;
-            account.revocableBytes -= query.account.revocableBytes;
-            account.revokingBytes -= query.account.revokingBytes;
+            account.revokingBytes.addAndGet(-query.account.revokingBytes.get());
+            account.revocableBytes.addAndGet(-query.account.revocableBytes.get());
+            account.pinnedBytes.addAndGet(-query.account.pinnedBytes.get());
+            account.unreservedBytes.addAndGet(-query.account.unreservedBytes.get());
             query.revocableReservations.clear();
             query.isClosed = true;
-            for (Waiter waiter : List.copyOf(waiters)) {
-                if (waiter.reservation.query == query) {
-                    waiters.remove(waiter);
-                    actions.add(() -> waiter.future.cancel(false));
-                }
-            }
         });
     }
 
     /**
-     * Applies change under the monitor, and reacts to the new counts. Callbacks run after the monitor is released.
-     * Returns false, and does nothing, if query is closed.
+     * Applies change under the monitor of query, and reacts to the new counts. Callbacks run after the monitors are released.
+     * Does nothing if query is closed.
      */
-    private boolean changeAccounts(QueryMemory query, Consumer<List<Runnable>> change) {
+    private void changeQuery(QueryMemory query, Consumer<List<Runnable>> change) {
+        List<Runnable> actions = new ArrayList<>(0);
+        // rebalance sets its flags before it reads the counts, so either it sees this change, or this thread sees the flags.
+        if (applyChange(query, change, actions)
+                && (hasWaiters
+                        || hasRevocations
+                        || account.revokingBytes.get() > 0
+                        || account.getBytesToRevoke(0) > 0
+                        || query.account.getBytesToRevoke(0) > 0)) {
+            rebalance(query, actions);
+        }
+        actions.forEach(Runnable::run);
+    }
+
+    /** Like changeQuery, under the pool's monitor too. Returns false if query is closed. */
+    private boolean changePool(QueryMemory query, Consumer<List<Runnable>> change) {
         List<Runnable> actions = new ArrayList<>(0);
         synchronized (this) {
-            if (query.isClosed) {
+            if (!applyChange(query, change, actions)) {
                 return false;
             }
-            change.accept(actions);
-            admitWaiters(actions);
-            startRevocations(List.of(query), query.account.getBytesToRevoke(0), actions);
-            startRevocations(
-                    queries, account.getBytesToRevoke(waiters.isEmpty() ? 0 : waiters.element().byteCount), actions);
-            wakeThrottledQueries(actions);
-            checkGrowth(query, actions);
-            isUnderPressure = account.getGrantableBytes() < 0;
-            hasRevocations = account.revokingBytes > 0;
-            query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;
-            query.isNearLimit = query.account.isNearLimit();
+            rebalance(query, actions);
         }
         actions.forEach(Runnable::run);
         return true;
+    }
+
+    private boolean applyChange(QueryMemory query, Consumer<List<Runnable>> change, List<Runnable> actions) {
+        synchronized (query) {
+            if (query.isClosed) {
+                return false;
+            }
+            if (!query.isRegistered) {
+                query.isRegistered = true;
+                queries.add(query);
+            }
+            change.accept(actions);
+            checkGrowth(query, actions);
+            query.exceedsGrantLimit = query.account.getGrantableBytes() < 0;
+            query.isNearLimit = query.account.isNearLimit();
+            return true;
+        }
+    }
+
+    private synchronized void rebalance(QueryMemory query, List<Runnable> actions) {
+        hasWaiters = !waiters.isEmpty();
+        admitWaiters(actions);
+        startRevocations(List.of(query), query.account.getBytesToRevoke(0), actions);
+        startRevocations(
+                queries, account.getBytesToRevoke(waiters.isEmpty() ? 0 : waiters.element().byteCount), actions);
+        hasRevocations = account.revokingBytes.get() > 0 || !throttledQueries.isEmpty();
+        wakeThrottledQueries(actions);
     }
 
     /** Admission does not bound the number of short queries on a worker, so this bounds the sum of their memory. */
@@ -246,74 +280,93 @@ public final class MemoryPool {
         if (query.isGrown || query.isShared) {
             return;
         }
-        long heldBytes =
-                query.isClosed ? 0 : query.account.reservedBytes + query.uncoveredPageBytes + query.inFlightBytes;
+        long heldBytes = query.isClosed ? 0 : query.account.getReservedBytes() + query.account.unreservedBytes.get();
         long deltaBytes = heldBytes - query.ungrownBytes;
-        ungrownBytes += deltaBytes;
+        long totalBytes = ungrownBytes.addAndGet(deltaBytes);
         query.ungrownBytes = heldBytes;
         if (query.peakBytes > Math.max(MIN_NOTABLE_BYTES, account.limitBytes / NOTABLE_SHARE_DIVISOR)
                 || (deltaBytes > 0
                         && heldBytes >= MIN_GROWN_BYTES
-                        && ungrownBytes > account.limitBytes / UNGROWN_SHARE_DIVISOR)) {
+                        && totalBytes > account.limitBytes / UNGROWN_SHARE_DIVISOR)) {
             recordGrowth(query, actions);
         }
     }
 
     private void recordGrowth(QueryMemory query, List<Runnable> actions) {
-        ungrownBytes -= query.ungrownBytes;
+        ungrownBytes.addAndGet(-query.ungrownBytes);
         query.ungrownBytes = 0;
         query.isGrown = true;
         actions.add(() -> query.growthFuture.complete(null));
     }
 
-    private void chargeReservation(MemoryReservation reservation) {
+    /** Returns false, and changes nothing, if reservation is pinned and its growth needs an eviction or must fail. */
+    private boolean tryChargeReservation(MemoryReservation reservation) {
         QueryMemory query = reservation.query;
-        addCharge(reservation, reservation.computeCharge() - reservation.chargedBytes);
-        queries.add(query);
-        query.peakBytes = Math.max(query.peakBytes, query.account.reservedBytes);
-        if (reservation.revoker == null) {
-            query.recordPinnedCharge(reservation);
-        } else if (reservation.chargedBytes > 0) {
-            query.revocableReservations.add(reservation);
-        } else {
-            query.revocableReservations.remove(reservation);
+        long deltaBytes = reservation.computeCharge() - reservation.chargedBytes;
+        if (deltaBytes <= 0 || reservation.revoker != null || query.isShared) {
+            addCharge(reservation, deltaBytes);
+            return true;
         }
+        checkQueryLimit(reservation, deltaBytes);
+        if (query.isEvicted || !account.tryPinBytes(deltaBytes, account.limitBytes)) {
+            return false;
+        }
+        query.addCharge(reservation, deltaBytes);
+        return true;
+    }
+
+    private void chargeReservation(MemoryReservation reservation) {
+        addCharge(reservation, reservation.computeCharge() - reservation.chargedBytes);
     }
 
     private void addCharge(MemoryReservation reservation, long deltaBytes) {
-        reservation.chargedBytes += deltaBytes;
-        for (MemoryAccount target : List.of(account, reservation.query.account)) {
-            target.reservedBytes += deltaBytes;
-            target.revocableBytes += reservation.revoker == null ? 0 : deltaBytes;
-            target.revokingBytes += reservation.isRevoking ? deltaBytes : 0;
-        }
+        account.addCharge(reservation, deltaBytes);
+        reservation.query.addCharge(reservation, deltaBytes);
+    }
+
+    private void addUnreservedBytes(QueryMemory query, long deltaBytes) {
+        account.unreservedBytes.addAndGet(deltaBytes);
+        query.account.unreservedBytes.addAndGet(deltaBytes);
     }
 
     private void setRevoking(MemoryReservation reservation, boolean isRevoking) {
-        long chargedBytes = reservation.chargedBytes;
-        addCharge(reservation, -chargedBytes);
-        reservation.isRevoking = isRevoking;
-        addCharge(reservation, chargedBytes);
+        if (reservation.isRevoking != isRevoking) {
+            reservation.isRevoking = isRevoking;
+            long deltaBytes = isRevoking ? reservation.chargedBytes : -reservation.chargedBytes;
+            account.revokingBytes.addAndGet(deltaBytes);
+            reservation.query.account.revokingBytes.addAndGet(deltaBytes);
+        }
     }
 
     /** Admits waiters in arrival order. One that exceeds the grant limit is admitted once little else is pinned. */
     private void admitWaiters(List<Runnable> actions) {
-        while (!waiters.isEmpty()) {
-            Waiter waiter = waiters.element();
+        for (Waiter waiter : List.copyOf(waiters)) {
+            if (waiter.reservation.query.isClosed) {
+                waiters.remove(waiter);
+                actions.add(() -> waiter.future.cancel(false));
+            }
+        }
+        while (!waiters.isEmpty() && isAdmissible(waiters.element())) {
+            Waiter waiter = waiters.remove();
+            MemoryReservation reservation = waiter.reservation;
+            reservation.floorBytes = waiter.byteCount;
+            boolean isOpen = applyChange(reservation.query, _ -> chargeReservation(reservation), actions);
+            actions.add(() -> {
+                if (!isOpen) {
+                    waiter.future.cancel(false);
+                } else if (!waiter.future.complete(null)) {
+                    reservation.releaseUnusedBytes();
+                }
+            });
+        }
+    }
+
+    private boolean isAdmissible(Waiter waiter) {
+        synchronized (waiter.reservation.query) {
             long deltaBytes = waiter.byteCount - waiter.reservation.chargedBytes;
             boolean isGrantable = deltaBytes <= account.getGrantableBytes()
                     || account.getPinnedBytes() - waiter.reservation.chargedBytes <= account.limitBytes / 8;
-            if (!isGrantable || deltaBytes > account.limitBytes - account.reservedBytes) {
-                return;
-            }
-            waiters.remove();
-            waiter.reservation.floorBytes = waiter.byteCount;
-            chargeReservation(waiter.reservation);
-            actions.add(() -> {
-                if (!waiter.future.complete(null)) {
-                    waiter.reservation.releaseUnusedBytes();
-                }
-            });
+            return isGrantable && deltaBytes <= account.limitBytes - account.getReservedBytes();
         }
     }
 
@@ -321,14 +374,16 @@ public final class MemoryPool {
         if (byteCount <= 0) {
             return;
         }
-        List<MemoryReservation> candidates = MemoryShares.orderRevocations(holders);
         long remainingBytes = byteCount;
-        for (MemoryReservation reservation : candidates) {
-            Revoker revoker = reservation.revoker;
-            if (remainingBytes > 0 && revoker != null) {
-                remainingBytes -= reservation.chargedBytes;
-                setRevoking(reservation, true);
-                actions.add(() -> revoker.revokeMemory().whenComplete((_, error) -> endRevocation(reservation, error)));
+        for (MemoryReservation reservation : MemoryShares.orderRevocations(holders)) {
+            synchronized (reservation.query) {
+                Revoker revoker = reservation.revoker;
+                if (remainingBytes > 0 && revoker != null && !reservation.query.isClosed) {
+                    remainingBytes -= reservation.chargedBytes;
+                    setRevoking(reservation, true);
+                    actions.add(
+                            () -> revoker.revokeMemory().whenComplete((_, error) -> endRevocation(reservation, error)));
+                }
             }
         }
     }
@@ -336,7 +391,7 @@ public final class MemoryPool {
     /** After an error the reservation still counts as being revoked, since the end of its query releases it. */
     private void endRevocation(MemoryReservation reservation, @Nullable Throwable error) {
         if (error == null) {
-            changeAccounts(reservation.query, _ -> setRevoking(reservation, false));
+            changePool(reservation.query, _ -> setRevoking(reservation, false));
         } else {
             reservation.query.failureHandler.accept(NyalaException.from(error));
         }
@@ -344,7 +399,7 @@ public final class MemoryPool {
 
     private boolean isThrottled(QueryMemory query) {
         return !query.isClosed
-                && query.account.reservedBytes >= MIN_THROTTLED_BYTES
+                && query.account.getReservedBytes() >= MIN_THROTTLED_BYTES
                 && (account.awaitsRevocation() || query.account.awaitsRevocation());
     }
 
@@ -360,35 +415,39 @@ public final class MemoryPool {
     }
 
     /**
-     * Throws unless requester may pin deltaBytes more. If the pool is full of pinned memory, the query that
-     * MemoryShares chooses fails. Until it has stopped, the pool may exceed its limit by at most a quarter.
+     * Charges requester or throws. If the pool is full of pinned memory, the query that MemoryShares chooses fails. Until
+     * it has stopped, the pool may exceed its limit by at most a quarter.
      */
-    private void checkPinnedGrowth(MemoryReservation requester, long deltaBytes, List<Runnable> actions) {
+    private void pinBeyondLimit(MemoryReservation requester, List<Runnable> actions) {
         QueryMemory query = requester.query;
-        if (deltaBytes > query.account.limitBytes - query.account.getPinnedBytes()) {
-            throw createQueryLimitError(requester);
-        }
-        long excessBytes = account.getPinnedBytes() + deltaBytes - account.limitBytes;
-        if (query.isEvicted || excessBytes > account.limitBytes / 4) {
+        long deltaBytes = requester.computeCharge() - requester.chargedBytes;
+        checkQueryLimit(requester, deltaBytes);
+        if (query.isEvicted
+                || !account.tryPinBytes(deltaBytes, (long) (1.25 * (double) account.limitBytes))) {
             throw createPoolError(requester.ownerName);
         }
-        if (excessBytes <= 0) {
-            return;
-        }
+        long excessBytes = account.getPinnedBytes() - account.limitBytes;
         for (QueryMemory other : queries) {
             excessBytes -= other.isEvicted ? other.account.getPinnedBytes() : 0;
         }
-        if (excessBytes <= 0) {
-            return;
+        if (excessBytes > 0) {
+            QueryMemory largest = MemoryShares.chooseEviction(queries, query, deltaBytes);
+            largest.isEvicted = true;
+            if (largest == query) {
+                account.pinnedBytes.addAndGet(-deltaBytes);
+                throw createPoolError(requester.ownerName);
+            }
+            NyalaException error = createPoolError(largest.getLargestOwnerName());
+            actions.add(() -> largest.failureHandler.accept(error));
         }
-        QueryMemory largest = MemoryShares.chooseEviction(queries, query, deltaBytes);
-        largest.isEvicted = true;
-        if (largest == query) {
-            throw createPoolError(requester.ownerName);
+        query.addCharge(requester, deltaBytes);
+    }
+
+    private static void checkQueryLimit(MemoryReservation reservation, long deltaBytes) {
+        MemoryAccount queryAccount = reservation.query.account;
+        if (deltaBytes > queryAccount.limitBytes - queryAccount.getPinnedBytes()) {
+            throw createQueryLimitError(reservation);
         }
-        Consumer<NyalaException> failureHandler = largest.failureHandler;
-        NyalaException error = createPoolError(largest.getLargestOwnerName());
-        actions.add(() -> failureHandler.accept(error));
     }
 
     private static NyalaException createQueryLimitError(MemoryReservation reservation) {

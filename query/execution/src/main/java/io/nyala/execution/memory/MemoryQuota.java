@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +21,10 @@ public final class MemoryQuota {
     @GuardedBy("this")
     private final Queue<Waiter> waiters = new ArrayDeque<>();
 
-    @GuardedBy("this")
-    private long usedBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    /** Without waiters, a change takes no lock. */
+    private volatile boolean hasWaiters;
 
     public MemoryQuota(MemoryPool pool, String name, long limitBytes) {
         this.name = name;
@@ -37,17 +40,14 @@ public final class MemoryQuota {
         return limitBytes;
     }
 
-    public synchronized long getUsedBytes() {
-        return usedBytes;
+    public long getUsedBytes() {
+        return usedBytes.get();
     }
 
     /** Takes byteCount if that stays within the limit. */
     public boolean tryAcquire(long byteCount) {
-        synchronized (this) {
-            if (byteCount > limitBytes - usedBytes) {
-                return false;
-            }
-            usedBytes += byteCount;
+        if (!tryAddBytes(byteCount, limitBytes - byteCount)) {
+            return false;
         }
         reservation.addBytes(byteCount);
         return true;
@@ -61,6 +61,7 @@ public final class MemoryQuota {
         Waiter waiter = new Waiter(byteCount, new CompletableFuture<>());
         synchronized (this) {
             waiters.add(waiter);
+            hasWaiters = true;
         }
         waiter.future().exceptionally(_ -> {
             addBytes(0);
@@ -72,33 +73,33 @@ public final class MemoryQuota {
 
     /** Takes deltaBytes regardless of the limit, or releases bytes if it is negative. */
     public void addBytes(long deltaBytes) {
-        Waiter granted;
-        synchronized (this) {
-            usedBytes += deltaBytes;
-            granted = pollGrantableWaiter();
-        }
+        usedBytes.addAndGet(deltaBytes);
         reservation.addBytes(deltaBytes);
-        while (granted != null) {
+        while (hasWaiters) {
+            Waiter granted = pollGrantableWaiter();
+            if (granted == null) {
+                return;
+            }
             long unusedBytes = granted.future().complete(null) ? 0 : granted.byteCount();
             reservation.addBytes(granted.byteCount() - unusedBytes);
-            synchronized (this) {
-                usedBytes -= unusedBytes;
-                granted = pollGrantableWaiter();
-            }
+            usedBytes.addAndGet(-unusedBytes);
         }
     }
 
-    @GuardedBy("this")
-    private @Nullable Waiter pollGrantableWaiter() {
+    private boolean tryAddBytes(long byteCount, long maxUsedBytes) {
+        return usedBytes.getAndUpdate(bytes -> bytes <= maxUsedBytes ? bytes + byteCount : bytes) <= maxUsedBytes;
+    }
+
+    private synchronized @Nullable Waiter pollGrantableWaiter() {
         while (!waiters.isEmpty() && waiters.element().future().isDone()) {
             waiters.remove();
         }
         Waiter next = waiters.peek();
-        if (next == null
-                || usedBytes > (next.byteCount() > limitBytes ? limitBytes / 4 : limitBytes - next.byteCount())) {
+        hasWaiters = next != null;
+        if (next == null) {
             return null;
         }
-        usedBytes += next.byteCount();
-        return waiters.remove();
+        long maxUsedBytes = next.byteCount() > limitBytes ? limitBytes / 4 : limitBytes - next.byteCount();
+        return tryAddBytes(next.byteCount(), maxUsedBytes) ? waiters.remove() : null;
     }
 }

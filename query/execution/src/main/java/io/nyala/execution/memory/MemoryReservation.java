@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
  * advance, by tryReserve, reserveUpTo or reserveWhenAvailable. Those three are not for child reservations.
  */
 public final class MemoryReservation implements AutoCloseable {
-    /** The pool's lock is taken only when a reservation crosses a multiple of this size. */
-    private static final long GRANULE_BYTES = 32 * 1024;
+    /** The accounts change only when a reservation crosses a multiple of its granule. */
+    private static final long MIN_GRANULE_BYTES = 32 * 1024;
+
+    /** All threads of a large query add to its reservations, so the granule grows to this part of their size. */
+    private static final int GRANULES_PER_SIZE = 256;
 
     final QueryMemory query;
     final String ownerName;
 
-    // The pool's monitor guards these four fields.
+    // The monitor of query guards these four fields.
     @Nullable
     Revoker revoker;
 
@@ -112,14 +115,18 @@ public final class MemoryReservation implements AutoCloseable {
 
     /** The size is negative if a child has been closed after its parent. */
     long computeCharge() {
-        return Math.max(floorBytes, usedBytes.get() / GRANULE_BYTES * GRANULE_BYTES);
+        return Math.max(floorBytes, roundToGranule(usedBytes.get()));
+    }
+
+    private static long roundToGranule(long byteCount) {
+        return byteCount & -Math.max(MIN_GRANULE_BYTES, Long.highestOneBit(byteCount) / GRANULES_PER_SIZE);
     }
 
     private void updatePool(long oldBytes, long newBytes) {
         try {
             if (parent != null) {
                 parent.addBytes(newBytes - oldBytes);
-            } else if (newBytes / GRANULE_BYTES != oldBytes / GRANULE_BYTES) {
+            } else if (roundToGranule(newBytes) != roundToGranule(oldBytes)) {
                 query.pool.updateCharge(this);
             }
         } catch (NyalaException e) {

@@ -1,5 +1,6 @@
 package io.nyala.execution.memory;
 
+import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,20 +12,27 @@ final class MemoryShares {
     /** @param weightedBytes what the group still holds once its larger reservations have been revoked */
     private record Candidate(MemoryReservation reservation, double weightedBytes) {}
 
+    private record Charge(MemoryReservation reservation, long byteCount) {}
+
     private MemoryShares() {}
 
     /** Returns the revocable reservations of holders, each the largest of the group that then holds the most. */
     static List<MemoryReservation> orderRevocations(Collection<QueryMemory> holders) {
         ShareUsage usage = sumPinnedBytes(holders);
-        List<MemoryReservation> ascendingReservations = holders.stream()
-                .flatMap(holder -> holder.revocableReservations.stream())
-                .filter(reservation -> !reservation.isRevoking)
-                .sorted(Comparator.comparingLong(reservation -> reservation.chargedBytes))
-                .toList();
+        List<Charge> charges = new ArrayList<>();
+        for (QueryMemory holder : holders) {
+            synchronized (holder) {
+                holder.revocableReservations.stream()
+                        .filter(reservation -> !reservation.isRevoking)
+                        .forEach(reservation -> charges.add(new Charge(reservation, reservation.chargedBytes)));
+            }
+        }
+        charges.sort(Comparator.comparingLong(Charge::byteCount));
         List<Candidate> candidates = new ArrayList<>();
-        for (MemoryReservation reservation : ascendingReservations) {
-            usage.addAmount(reservation.query.owner, reservation.chargedBytes);
-            candidates.add(new Candidate(reservation, usage.getWeightedAmount(reservation.query.owner)));
+        for (Charge charge : charges) {
+            ShareOwner owner = charge.reservation().query.owner;
+            usage.addAmount(owner, charge.byteCount());
+            candidates.add(new Candidate(charge.reservation(), usage.getWeightedAmount(owner)));
         }
         return candidates.stream()
                 .sorted(Comparator.comparingDouble(Candidate::weightedBytes).reversed())

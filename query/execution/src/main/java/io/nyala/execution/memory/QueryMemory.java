@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One query's account in a MemoryPool, whose monitor guards the mutable fields. */
+/** One query's account in a MemoryPool. Its monitor guards its fields and the charges of its reservations, and is taken after the pool's. */
 public final class QueryMemory implements AutoCloseable {
     private static final long MIN_BUFFER_BYTES = 1 << 20;
     private static final int MIN_BUFFERS_PER_INSTANCE = 10;
@@ -20,6 +20,7 @@ public final class QueryMemory implements AutoCloseable {
     final MemoryAccount account;
     final Consumer<NyalaException> failureHandler;
     final Set<MemoryReservation> revocableReservations = new HashSet<>();
+    /** The pool's monitor guards it. */
     CompletableFuture<Void> revocationFuture = MemoryPool.READY;
     final CompletableFuture<Void> growthFuture = new CompletableFuture<>();
     long peakBytes;
@@ -35,8 +36,9 @@ public final class QueryMemory implements AutoCloseable {
     /** Whether this is the account of a MemoryQuota, which cannot fail. */
     boolean isShared;
 
-    boolean isEvicted;
-    boolean isClosed;
+    boolean isRegistered;
+    volatile boolean isEvicted;
+    volatile boolean isClosed;
     volatile boolean exceedsGrantLimit;
     volatile boolean isNearLimit;
     private final AtomicReference<CompletableFuture<?>> exclusiveSteps = new AtomicReference<>(MemoryPool.READY);
@@ -143,16 +145,12 @@ public final class QueryMemory implements AutoCloseable {
         pool.markGrown(this);
     }
 
-    public long getInFlightBytes() {
-        synchronized (pool) {
-            return inFlightBytes;
-        }
+    public synchronized long getInFlightBytes() {
+        return inFlightBytes;
     }
 
-    public long getPeakBytes() {
-        synchronized (pool) {
-            return peakBytes;
-        }
+    public synchronized long getPeakBytes() {
+        return peakBytes;
     }
 
     /** Releases every reservation, and cancels those that wait. Later changes of them have no effect. */
@@ -161,13 +159,23 @@ public final class QueryMemory implements AutoCloseable {
         pool.releaseQuery(this);
     }
 
-    void recordPinnedCharge(MemoryReservation reservation) {
-        if (largestPinnedReservation == null || reservation.chargedBytes > largestPinnedReservation.chargedBytes) {
+    /** The caller holds the monitor, and adds deltaBytes to the pool's account. */
+    void addCharge(MemoryReservation reservation, long deltaBytes) {
+        reservation.chargedBytes += deltaBytes;
+        account.addCharge(reservation, deltaBytes);
+        peakBytes = Math.max(peakBytes, account.getReservedBytes());
+        if (reservation.revoker != null) {
+            if (reservation.chargedBytes > 0) {
+                revocableReservations.add(reservation);
+            } else {
+                revocableReservations.remove(reservation);
+            }
+        } else if (largestPinnedReservation == null || reservation.chargedBytes > largestPinnedReservation.chargedBytes) {
             largestPinnedReservation = reservation;
         }
     }
 
-    String getLargestOwnerName() {
+    synchronized String getLargestOwnerName() {
         return largestPinnedReservation == null ? "a query" : largestPinnedReservation.ownerName;
     }
 }

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.share.ShareOwner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryPoolTest {
@@ -146,6 +152,41 @@ class MemoryPoolTest {
         }
 
         assertThat(revokedNames).containsOnly("greedy");
+    }
+
+    @Test
+    void concurrentQueriesStayWithinTheLimitAndReleaseEverything() {
+        try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+            IntStream.range(0, 8)
+                    .mapToObj(seed -> CompletableFuture.runAsync(() -> runRandomQueries(seed), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+
+        assertThat(pool.getReservedBytes()).isZero();
+        assertThat(pool.getUnspillableBytes()).isZero();
+        assertThat(first.createReservation("Sort").tryReserve(50 * MEBIBYTE)).isTrue();
+    }
+
+    private void runRandomQueries(int seed) {
+        Random random = new Random(seed);
+        for (int queryIndex = 0; queryIndex < 3000; queryIndex++) {
+            try (QueryMemory query = pool.registerQuery(ShareOwner.ofRole(seed), 90 * MEBIBYTE, _ -> {})) {
+                AtomicReference<MemoryReservation> spillable = new AtomicReference<>();
+                spillable.set(query.createRevocableReservation(
+                        "Sort", () -> CompletableFuture.runAsync(spillable.get()::close)));
+                MemoryReservation pinned = query.createReservation("Join");
+                for (int step = 0; step < 5; step++) {
+                    spillable.get().setBytes(random.nextLong(30 * MEBIBYTE));
+                    new InFlightMemory(query).recordBytes(random.nextLong(MEBIBYTE));
+                    pinned.setBytes(random.nextLong(40 * MEBIBYTE));
+                    assertThat(pool.getPinnedBytes()).isLessThanOrEqualTo(125 * MEBIBYTE);
+                    assertThat(query.getRevocationFuture()).succeedsWithin(Duration.ofSeconds(30));
+                }
+            } catch (MemoryContentionException error) {
+                assertThat(error).hasMessageContaining("this is the largest");
+            }
+        }
     }
 
     @Test
