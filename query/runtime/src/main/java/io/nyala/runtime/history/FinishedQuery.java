@@ -28,13 +28,17 @@ public final class FinishedQuery {
     private volatile QueryRecord record;
     private volatile boolean awaitsCommit;
 
-    /** Null unless the statement was slow. */
-    private volatile @Nullable SoftReference<QueryDetail> detail;
+    /** A slow statement keeps its plan for createRecord. */
+    private final boolean isSlow;
 
-    FinishedQuery(QueryRecord record, boolean awaitsCommit, @Nullable SoftReference<QueryDetail> detail) {
+    private volatile @Nullable SoftReference<ExecutedPlan> plan;
+
+    FinishedQuery(
+            QueryRecord record, boolean awaitsCommit, boolean isSlow, @Nullable SoftReference<ExecutedPlan> plan) {
         this.record = record;
         this.awaitsCommit = awaitsCommit;
-        this.detail = detail;
+        this.isSlow = isSlow;
+        this.plan = plan;
     }
 
     public QueryInfo getInfo() {
@@ -56,7 +60,7 @@ public final class FinishedQuery {
 
     /** Formats the profile of a slow statement, and so is not for a session's thread. */
     public QueryRecord createRecord() {
-        return Optional.ofNullable(detail)
+        return Optional.ofNullable(isSlow ? plan : null)
                 .map(SoftReference::get)
                 .map(slowQuery -> ServiceSteps.callStep(
                         () -> formatProfile(slowQuery),
@@ -74,8 +78,18 @@ public final class FinishedQuery {
         record = record.toBuilder().setInfo(update.apply(getInfo().toBuilder())).build();
     }
 
-    synchronized void updateDetail(SoftReference<QueryDetail> newDetail) {
-        detail = detail == null ? null : newDetail;
+    @Nullable
+    SoftReference<ExecutedPlan> getPlan() {
+        return plan;
+    }
+
+    synchronized void replacePlan(@Nullable SoftReference<ExecutedPlan> newPlan) {
+        plan = plan == null ? null : newPlan;
+    }
+
+    /** Forgets the plan, unless the statement was slow. */
+    synchronized void releasePlan() {
+        plan = isSlow ? plan : null;
     }
 
     /** @param error null unless the commit has failed */
@@ -86,9 +100,9 @@ public final class FinishedQuery {
         awaitsCommit = false;
     }
 
-    private static String formatProfile(QueryDetail query) {
+    private static String formatProfile(ExecutedPlan query) {
         return PlanPrinter.formatPlan(
-                        Objects.requireNonNull(query.plan()),
+                        query.plan(),
                         Objects.requireNonNullElse(query.profile(), PlanPrinter.Annotations.NONE))
                 .stream()
                 .limit(MAX_PROFILE_LINE_COUNT)

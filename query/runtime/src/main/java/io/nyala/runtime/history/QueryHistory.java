@@ -16,6 +16,7 @@ import io.nyala.worker.exchange.MessageTypes;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -34,7 +34,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The running and recent statements of this coordinator, and access to those of the others. */
+/** The running and recent statements of this coordinator, and access to those of the others. Only writes take a lock. */
 public final class QueryHistory {
     public static final int RECENT_QUERY_COUNT = 500;
     public static final int MAX_TEXT_LENGTH = 2000;
@@ -47,14 +47,11 @@ public final class QueryHistory {
     private final RpcTransport transport;
     private final MembershipService membership;
 
-    @GuardedBy("this")
-    private final Map<String, TrackedQuery> runningQueries = new LinkedHashMap<>();
+    private final Map<String, TrackedQuery> runningQueries = new ConcurrentHashMap<>();
+    private final RecentItems<FinishedQuery> recentQueries = new RecentItems<>(RECENT_QUERY_COUNT);
 
-    @GuardedBy("this")
-    private final SequencedMap<String, FinishedQuery> recentQueries = new LinkedHashMap<>();
-    /** By query id, oldest first. The references are soft because a plan can hold the rows of a large VALUES list. */
-    @GuardedBy("this")
-    private final SequencedMap<String, SoftReference<QueryDetail>> recentPlans = new LinkedHashMap<>();
+    /** The recent queries that still have their plans. */
+    private final RecentItems<FinishedQuery> plannedQueries = new RecentItems<>(RECENT_PLAN_COUNT);
 
     /** The finished writes whose records wait for their commit, oldest first. The completion listener bounds their memory. */
     @GuardedBy("this")
@@ -97,9 +94,7 @@ public final class QueryHistory {
                         .setText(truncateText(text))
                         .setState("running")
                         .setStartMicros(System.currentTimeMillis() * 1000));
-        synchronized (this) {
-            runningQueries.put(queryId, query);
-        }
+        runningQueries.put(queryId, query);
         return query;
     }
 
@@ -110,14 +105,13 @@ public final class QueryHistory {
     }
 
     /** @param error if not null, marks the finished write queryId as failed, since its commit has */
-    public synchronized void recordTransactionEnd(String queryId, @Nullable NyalaException error) {
-        Optional.ofNullable(uncommittedWrites.remove(queryId))
-                .map(WeakReference::get)
-                .or(() -> Optional.ofNullable(recentQueries.get(queryId)))
+    public void recordTransactionEnd(String queryId, @Nullable NyalaException error) {
+        removeUncommittedWrite(queryId)
+                .or(() -> error == null ? Optional.empty() : findRecentQuery(queryId))
                 .ifPresent(query -> query.recordTransactionEnd(error));
     }
 
-    public synchronized int getRunningQueryCount() {
+    public int getRunningQueryCount() {
         return (int) streamRunningQueries().count();
     }
 
@@ -159,81 +153,56 @@ public final class QueryHistory {
     }
 
     /** Returns a running or recent statement of this coordinator, whichever user ran it. */
-    public synchronized Optional<QueryDetail> findLocalDetail(String queryId) {
-        Optional<QueryDetail> planned =
-                Optional.ofNullable(recentPlans.get(queryId)).map(SoftReference::get);
+    public Optional<QueryDetail> findLocalDetail(String queryId) {
         return Optional.ofNullable(runningQueries.get(queryId))
-                .map(TrackedQuery::getInfo)
-                .or(() -> Optional.ofNullable(recentQueries.get(queryId)).map(FinishedQuery::getInfo))
-                .map(info -> new QueryDetail(
-                        info,
-                        planned.map(QueryDetail::plan).orElse(null),
-                        planned.map(QueryDetail::profile).orElse(null)));
-    }
-
-    synchronized void retainPlan(QueryDetail detail) {
-        if (isListed(detail.info())) {
-            recentPlans.putLast(detail.info().getQueryId(), new SoftReference<>(detail));
-        }
-        if (recentPlans.size() > RECENT_PLAN_COUNT) {
-            recentPlans.pollFirstEntry();
-        }
-    }
-
-    /** @param profile what the row of queryId has counted of the attempt of collector */
-    void trackLateReports(String queryId, AttemptProfile profile, ProfileCollector collector) {
-        AtomicReference<AttemptProfile> counted = new AtomicReference<>(profile);
-        collector.setListener(current -> replaceProfile(queryId, counted.getAndSet(current), current));
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private synchronized void replaceProfile(String queryId, AttemptProfile previous, AttemptProfile current) {
-        TrackedQuery query = runningQueries.get(queryId);
-        if (query != null) {
-            query.updateInfo(info -> current.replaceTotals(previous, info));
-        }
-        SoftReference<QueryDetail> newDetail = recentPlans.computeIfPresent(queryId, (_, reference) -> {
-            QueryDetail detail = reference.get();
-            return detail == null || detail.profile() != previous
-                    ? reference
-                    : new SoftReference<>(new QueryDetail(detail.info(), detail.plan(), current));
-        });
-        FinishedQuery finished = recentQueries.get(queryId);
-        if (finished != null) {
-            finished.updateInfo(info -> current.replaceTotals(previous, info));
-            Optional.ofNullable(newDetail).ifPresent(finished::updateDetail);
-        }
+                .map(query -> createDetail(query.getInfo(), query.getPlan()))
+                .or(() -> findRecentQuery(queryId).map(query -> createDetail(query.getInfo(), query.getPlan())));
     }
 
     void retireQuery(TrackedQuery query) {
-        FinishedQuery finished;
-        synchronized (this) {
-            // Under the lock, so that replaceProfile finds the row either running or recent.
-            QueryRecord record = query.createRecord();
-            QueryInfo info = record.getInfo();
-            if (runningQueries.remove(info.getQueryId()) == null || !isListed(info)) {
-                return;
-            }
-            finished = new FinishedQuery(
-                    record,
-                    query.isWrite() && info.getSqlState().isEmpty(),
-                    info.getElapsedNanos() >= slowStatementNanos ? recentPlans.get(info.getQueryId()) : null);
-            while (!uncommittedWrites.isEmpty()
-                    && Optional.ofNullable(
-                                    uncommittedWrites.firstEntry().getValue().get())
-                            .map(FinishedQuery::isFinal)
-                            .orElse(true)) {
-                uncommittedWrites.pollFirstEntry();
-            }
-            if (finished.awaitsCommit()) {
-                uncommittedWrites.put(info.getQueryId(), new WeakReference<>(finished));
-            }
-            recentQueries.put(info.getQueryId(), finished);
-            if (recentQueries.size() > RECENT_QUERY_COUNT) {
-                recentQueries.pollFirstEntry();
-            }
+        FinishedQuery finished = query.createFinishedQuery(slowStatementNanos);
+        if (finished == null || !isListed(finished.getInfo())) {
+            runningQueries.remove(query.getQueryId());
+            return;
         }
+        if (finished.awaitsCommit()) {
+            addUncommittedWrite(finished);
+        }
+        if (finished.getPlan() != null) {
+            Optional.ofNullable(plannedQueries.addItem(finished)).ifPresent(FinishedQuery::releasePlan);
+        }
+        // Readers look at runningQueries first, so they find the statement at least once.
+        recentQueries.addItem(finished);
+        runningQueries.remove(query.getQueryId());
         completionListener.accept(finished);
+    }
+
+    private synchronized void addUncommittedWrite(FinishedQuery write) {
+        while (!uncommittedWrites.isEmpty()
+                && Optional.ofNullable(uncommittedWrites.firstEntry().getValue().get())
+                        .map(FinishedQuery::isFinal)
+                        .orElse(true)) {
+            uncommittedWrites.pollFirstEntry();
+        }
+        uncommittedWrites.put(write.getInfo().getQueryId(), new WeakReference<>(write));
+    }
+
+    private synchronized Optional<FinishedQuery> removeUncommittedWrite(String queryId) {
+        return Optional.ofNullable(uncommittedWrites.remove(queryId)).map(WeakReference::get);
+    }
+
+    private Optional<FinishedQuery> findRecentQuery(String queryId) {
+        return recentQueries
+                .streamItems()
+                .filter(query -> query.getInfo().getQueryId().equals(queryId))
+                .findAny();
+    }
+
+    private static QueryDetail createDetail(QueryInfo info, @Nullable SoftReference<ExecutedPlan> reference) {
+        ExecutedPlan executed = reference == null ? null : reference.get();
+        return executed == null
+                ? new QueryDetail(info, null, null)
+                : new QueryDetail(info, executed.plan(), executed.profile());
     }
 
     public static String truncateText(String text) {
@@ -258,21 +227,28 @@ public final class QueryHistory {
                 .toList();
     }
 
-    private synchronized QueryList listLocalQueries(QuerySelector selector) {
-        Stream<QueryInfo> queries = Stream.concat(
-                streamRunningQueries(),
-                selector.getListsSessions()
-                        ? streamSessionsWithoutQuery()
-                        : recentQueries.values().stream().map(FinishedQuery::getInfo));
+    private QueryList listLocalQueries(QuerySelector selector) {
+        List<QueryInfo> running = streamRunningQueries()
+                .sorted(Comparator.comparing(QueryInfo::getQueryId))
+                .toList();
+        Stream<QueryInfo> queries = selector.getListsSessions()
+                ? Stream.concat(running.stream(), streamSessionsWithoutQuery(running))
+                : addRecentQueries(running);
         return QueryList.newBuilder()
                 .addAllQueries(queries.filter(info -> isVisible(info, selector)).toList())
                 .build();
     }
 
-    @GuardedBy("this")
-    private Stream<QueryInfo> streamSessionsWithoutQuery() {
-        Set<Integer> busyIds =
-                streamRunningQueries().map(QueryInfo::getProcessId).collect(Collectors.toSet());
+    /** A statement that has ended since it was read as running appears once, as ended. */
+    private Stream<QueryInfo> addRecentQueries(List<QueryInfo> running) {
+        Map<String, QueryInfo> queriesById = new LinkedHashMap<>();
+        Stream.concat(running.stream(), recentQueries.streamItems().map(FinishedQuery::getInfo))
+                .forEachOrdered(info -> queriesById.put(info.getQueryId(), info));
+        return queriesById.values().stream();
+    }
+
+    private Stream<QueryInfo> streamSessionsWithoutQuery(List<QueryInfo> running) {
+        Set<Integer> busyIds = running.stream().map(QueryInfo::getProcessId).collect(Collectors.toSet());
         return sessionsByProcessId.values().stream()
                 .map(OpenSession::describeActivity)
                 .filter(info -> isListed(info) && !busyIds.contains(info.getProcessId()))
@@ -287,10 +263,7 @@ public final class QueryHistory {
             session.terminateSession();
             return QueryList.newBuilder().addQueries(session.describeActivity()).build();
         }
-        TrackedQuery query;
-        synchronized (this) {
-            query = runningQueries.get(selector.getQueryId());
-        }
+        TrackedQuery query = runningQueries.get(selector.getQueryId());
         if (query == null || !isVisible(query.getInfo(), selector)) {
             return QueryList.getDefaultInstance();
         }
@@ -298,7 +271,6 @@ public final class QueryHistory {
         return QueryList.newBuilder().addQueries(query.getInfo()).build();
     }
 
-    @GuardedBy("this")
     private Stream<QueryInfo> streamRunningQueries() {
         return runningQueries.values().stream().map(TrackedQuery::getInfo).filter(QueryHistory::isListed);
     }

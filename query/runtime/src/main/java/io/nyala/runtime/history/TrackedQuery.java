@@ -6,9 +6,11 @@ import io.nyala.common.NyalaException;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryRecord;
+import java.lang.ref.SoftReference;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,13 @@ public final class TrackedQuery {
     private final Set<String> suspectNames = ConcurrentHashMap.newKeySet();
     private @Nullable AttemptProfile progress;
     private volatile boolean isWrite;
+
+    /** Soft, because a plan can hold the rows of a large VALUES list. */
+    @GuardedBy("this")
+    private @Nullable SoftReference<ExecutedPlan> lastPlan;
+
+    @GuardedBy("this")
+    private @Nullable FinishedQuery finished;
 
     TrackedQuery(QueryHistory history, QueryInfo.Builder info) {
         this.history = history;
@@ -62,12 +71,22 @@ public final class TrackedQuery {
         isWrite = true;
     }
 
-    boolean isWrite() {
-        return isWrite;
+    /** Returns null if it has been called before. Later reports change the result. */
+    synchronized @Nullable FinishedQuery createFinishedQuery(long slowStatementNanos) {
+        if (finished != null) {
+            return null;
+        }
+        QueryInfo row = getInfo();
+        finished = new FinishedQuery(
+                record.setInfo(row).build(),
+                isWrite && row.getSqlState().isEmpty(),
+                row.getElapsedNanos() >= slowStatementNanos,
+                lastPlan);
+        return finished;
     }
 
-    synchronized QueryRecord createRecord() {
-        return record.setInfo(getInfo()).build();
+    synchronized @Nullable SoftReference<ExecutedPlan> getPlan() {
+        return lastPlan;
     }
 
     public synchronized QueryInfo getInfo() {
@@ -78,20 +97,35 @@ public final class TrackedQuery {
     }
 
     /** Keeps the running plan, with its latest sample if there is one. That sample remains if the statement fails. */
-    public void recordProgress(DistributedPlan plan, @Nullable AttemptProfile sample) {
-        updateInfo(_ -> progress = sample);
-        history.retainPlan(new QueryDetail(getInfo(), plan, sample));
+    public synchronized void recordProgress(DistributedPlan plan, @Nullable AttemptProfile sample) {
+        progress = sample;
+        lastPlan = new SoftReference<>(new ExecutedPlan(plan, sample));
     }
 
     /** Adds the totals of a plan that has succeeded. A statement may run several. lateReports updates them. */
     public void recordSuccess(DistributedPlan plan, AttemptProfile profile, @Nullable ProfileCollector lateReports) {
-        updateInfo(row -> {
+        synchronized (this) {
             progress = null;
-            profile.addTotals(row);
-        });
-        history.retainPlan(new QueryDetail(getInfo(), plan, profile));
+            profile.addTotals(info);
+            lastPlan = new SoftReference<>(new ExecutedPlan(plan, profile));
+        }
         if (lateReports != null) {
-            history.trackLateReports(queryId, profile, lateReports);
+            AtomicReference<AttemptProfile> counted = new AtomicReference<>(profile);
+            lateReports.setListener(current -> replaceProfile(counted.getAndSet(current), current));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void replaceProfile(AttemptProfile previous, AttemptProfile current) {
+        ExecutedPlan executed = lastPlan == null ? null : lastPlan.get();
+        if (executed != null && executed.profile() == previous) {
+            lastPlan = new SoftReference<>(new ExecutedPlan(executed.plan(), current));
+        }
+        if (finished == null) {
+            current.replaceTotals(previous, info);
+        } else {
+            finished.updateInfo(row -> current.replaceTotals(previous, row));
+            finished.replacePlan(lastPlan);
         }
     }
 
