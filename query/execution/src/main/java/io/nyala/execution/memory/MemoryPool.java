@@ -223,7 +223,8 @@ public final class MemoryPool {
      */
     private void changeQuery(QueryMemory query, Consumer<List<Runnable>> change) {
         List<Runnable> actions = new ArrayList<>(0);
-        // rebalance sets its flags before it reads the counts, so either it sees this change, or this thread sees the flags.
+        // rebalance sets its flags before it reads the counts, so either it sees this change, or this thread sees the
+        // flags.
         if (applyChange(query, change, actions)
                 && (hasWaiters
                         || hasRevocations
@@ -422,8 +423,7 @@ public final class MemoryPool {
         QueryMemory query = requester.query;
         long deltaBytes = requester.computeCharge() - requester.chargedBytes;
         checkQueryLimit(requester, deltaBytes);
-        if (query.isEvicted
-                || !account.tryPinBytes(deltaBytes, (long) (1.25 * (double) account.limitBytes))) {
+        if (query.isEvicted || !account.tryPinBytes(deltaBytes, (long) (1.25 * (double) account.limitBytes))) {
             throw createPoolError(requester.ownerName);
         }
         long excessBytes = account.getPinnedBytes() - account.limitBytes;

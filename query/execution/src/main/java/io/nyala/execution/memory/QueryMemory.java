@@ -22,6 +22,7 @@ public final class QueryMemory implements AutoCloseable {
     final Set<MemoryReservation> revocableReservations = new HashSet<>();
     /** The pool's monitor guards it. */
     CompletableFuture<Void> revocationFuture = MemoryPool.READY;
+
     final CompletableFuture<Void> growthFuture = new CompletableFuture<>();
     long peakBytes;
     /** The bytes that PageAllowance holds outside the account. */
@@ -170,7 +171,8 @@ public final class QueryMemory implements AutoCloseable {
             } else {
                 revocableReservations.remove(reservation);
             }
-        } else if (largestPinnedReservation == null || reservation.chargedBytes > largestPinnedReservation.chargedBytes) {
+        } else if (largestPinnedReservation == null
+                || reservation.chargedBytes > largestPinnedReservation.chargedBytes) {
             largestPinnedReservation = reservation;
         }
     }

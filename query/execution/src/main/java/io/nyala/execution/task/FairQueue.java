@@ -195,7 +195,9 @@ final class FairQueue<T> {
         sharesByOwnerId.values().removeIf(share -> share.waitingCount == 0 && share.usedNanos <= getFloorNanos());
         minWeight = Integer.MAX_VALUE;
         maxWeight = 1;
-        sharesByOwnerId.values().stream().filter(share -> share.weight > 0).forEach(share -> includeWeight(share.weight));
+        sharesByOwnerId.values().stream()
+                .filter(share -> share.weight > 0)
+                .forEach(share -> includeWeight(share.weight));
         if (order.adaptToBacklog(
                 waitingShares.stream().flatMap(Share::streamEntries).map(Entry::request), nowNanos)) {
             List.copyOf(waitingShares).forEach(this::recomputeKeys);

@@ -41,8 +41,7 @@ public final class TaskGroup {
     private volatile boolean isStopped;
 
     /** @param abandonmentCheck polled before and after each time slice; the group stops once it returns true */
-    public TaskGroup(
-            QueryQueue queue, Consumer<Throwable> errorHandler, BooleanSupplier abandonmentCheck) {
+    public TaskGroup(QueryQueue queue, Consumer<Throwable> errorHandler, BooleanSupplier abandonmentCheck) {
         this.queue = queue;
         this.errorHandler = errorHandler;
         this.abandonmentCheck = abandonmentCheck;

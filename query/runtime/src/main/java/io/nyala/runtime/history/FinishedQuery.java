@@ -102,8 +102,7 @@ public final class FinishedQuery {
 
     private static String formatProfile(ExecutedPlan query) {
         return PlanPrinter.formatPlan(
-                        query.plan(),
-                        Objects.requireNonNullElse(query.profile(), PlanPrinter.Annotations.NONE))
+                        query.plan(), Objects.requireNonNullElse(query.profile(), PlanPrinter.Annotations.NONE))
                 .stream()
                 .limit(MAX_PROFILE_LINE_COUNT)
                 .map(QueryHistory::truncateText)

@@ -10,7 +10,6 @@ import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.runtime.proto.QueryInfo;
 import io.nyala.runtime.proto.QueryList;
-import io.nyala.runtime.proto.QueryRecord;
 import io.nyala.runtime.proto.QuerySelector;
 import io.nyala.worker.exchange.MessageTypes;
 import java.lang.ref.SoftReference;

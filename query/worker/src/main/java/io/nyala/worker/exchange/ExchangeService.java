@@ -1,6 +1,5 @@
 package io.nyala.worker.exchange;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import io.nyala.common.NyalaException;
@@ -17,11 +16,9 @@ import io.nyala.rpc.RpcTransport;
 import io.nyala.vector.codec.BatchCodec;
 import io.nyala.worker.proto.Credit;
 import io.nyala.worker.proto.Frame;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,35 +32,15 @@ public final class ExchangeService {
     private static final int SMALL_STREAM_BYTES = 8 << 10;
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(5);
 
-    /** A sender's first frame can follow the end of its receiver by the run time of a query. */
-    private static final int MAX_ENDED_ID_COUNT = 100_000;
-
     private static final long MIN_WINDOW_BYTES = 128 << 10;
     private static final long MAX_WINDOW_BYTES = 4 << 20;
 
     private record StreamKey(long attemptId, int fragmentId, int receiverIndex) {}
 
-    private static final class AttemptInboxes {
-        final Map<Integer, Inbox> inboxes = new HashMap<>();
-        boolean isStarted;
-        int idleSweepCount;
-
-        void abortInputs() {
-            inboxes.values().forEach(Inbox::abortInput);
-        }
-    }
-
     private final RpcTransport transport;
     private final ExchangeMemory memory;
     private final FrameRelay relay;
-
-    @GuardedBy("this")
-    private final Map<Long, AttemptInboxes> attempts = new HashMap<>();
-
-    /** Oldest first. */
-    @GuardedBy("this")
-    private final LongLinkedOpenHashSet endedIds = new LongLinkedOpenHashSet();
-
+    private final AttemptInboxes inboxes;
     private final Map<StreamKey, RemoteStream> remoteStreams = new ConcurrentHashMap<>();
 
     public ExchangeService(RpcTransport transport) {
@@ -73,6 +50,7 @@ public final class ExchangeService {
     public ExchangeService(RpcTransport transport, ExchangeMemory memory) {
         this.memory = memory;
         this.transport = transport;
+        this.inboxes = new AttemptInboxes(memory);
         this.relay = new FrameRelay(transport, this, memory);
         transport.registerHandler(
                 MessageTypes.FRAME, message -> receiveFrame(parseFrame(message), message.getConnection()));
@@ -81,28 +59,18 @@ public final class ExchangeService {
     }
 
     /** Keeps the attempt's inboxes until endAttempt. Returns false if it has already ended on this node. */
-    public synchronized boolean startAttempt(long attemptId) {
-        if (endedIds.contains(attemptId)) {
-            return false;
-        }
-        getAttempt(attemptId).isStarted = true;
-        return true;
+    public boolean startAttempt(long attemptId) {
+        return inboxes.startAttempt(attemptId);
     }
 
     /** Discards the attempt's buffered rows, and refuses its later frames and its start. */
     public void endAttempt(long attemptId) {
-        AttemptInboxes attempt;
-        synchronized (this) {
-            attempt = removeAttempt(attemptId);
-        }
-        if (attempt != null) {
-            attempt.abortInputs();
-        }
+        inboxes.endAttempt(attemptId);
     }
 
     /** @param files the files that the senders scan together */
     public ExchangeSource openSource(long attemptId, int fragmentId, int senderCount, FileTally files) {
-        Inbox inbox = getInbox(attemptId, fragmentId);
+        Inbox inbox = inboxes.getInbox(attemptId, fragmentId);
         inbox.expectSenders(senderCount, files);
         return inbox;
     }
@@ -117,7 +85,8 @@ public final class ExchangeService {
         for (Endpoint receiver : receivers) {
             boolean isLocal = receiver.name().equals(localName);
             if (isLocal && source.backup() == null) {
-                streams.add(new LocalStream(getInbox(source.attemptId(), source.fragmentId()), source, windowBytes));
+                streams.add(new LocalStream(
+                        inboxes.getInbox(source.attemptId(), source.fragmentId()), source, windowBytes));
                 continue;
             }
             Frame.Builder frame = Frame.newBuilder()
@@ -153,7 +122,7 @@ public final class ExchangeService {
 
     /** @param connection the route for credit, or null for a frame that arrived in a report or from a relay */
     public void receiveFrame(Frame frame, @Nullable Connection connection) {
-        Inbox inbox = getInbox(frame.getAttemptId(), frame.getFragmentId());
+        Inbox inbox = inboxes.getInbox(frame.getAttemptId(), frame.getFragmentId());
         if (frame.getBackupGroupId() != 0) {
             inbox.addBackup(frame);
             return;
@@ -177,11 +146,8 @@ public final class ExchangeService {
     }
 
     /** Returns the number of inboxes and unacknowledged streams, which is 0 on an idle worker. */
-    public synchronized int getOpenStreamCount() {
-        return remoteStreams.size()
-                + attempts.values().stream()
-                        .mapToInt(attempt -> attempt.inboxes.size())
-                        .sum();
+    public int getOpenStreamCount() {
+        return remoteStreams.size() + inboxes.getInboxCount();
     }
 
     ControlLoop getControlLoop() {
@@ -216,41 +182,9 @@ public final class ExchangeService {
         }
     }
 
-    private synchronized Inbox getInbox(long attemptId, int fragmentId) {
-        if (endedIds.contains(attemptId)) {
-            Inbox inbox = new Inbox(memory::addBytes);
-            inbox.abortInput();
-            return inbox;
-        }
-        return getAttempt(attemptId).inboxes.computeIfAbsent(fragmentId, _ -> new Inbox(memory::addBytes));
-    }
-
-    @GuardedBy("this")
-    private AttemptInboxes getAttempt(long attemptId) {
-        return attempts.computeIfAbsent(attemptId, _ -> new AttemptInboxes());
-    }
-
-    @GuardedBy("this")
-    private @Nullable AttemptInboxes removeAttempt(long attemptId) {
-        if (endedIds.add(attemptId) && endedIds.size() > MAX_ENDED_ID_COUNT) {
-            endedIds.removeFirstLong();
-        }
-        return attempts.remove(attemptId);
-    }
-
     /** Counts sweeps instead of time, so that a pause of this process expires nothing. */
     private void expireAttempts() {
-        List<AttemptInboxes> orphans = new ArrayList<>();
-        synchronized (this) {
-            for (Map.Entry<Long, AttemptInboxes> entry : Map.copyOf(attempts).entrySet()) {
-                AttemptInboxes attempt = entry.getValue();
-                if (!attempt.isStarted && ++attempt.idleSweepCount > RETENTION.dividedBy(SWEEP_INTERVAL)) {
-                    removeAttempt(entry.getKey());
-                    orphans.add(attempt);
-                }
-            }
-        }
-        orphans.forEach(AttemptInboxes::abortInputs);
+        inboxes.expireAttempts(RETENTION.dividedBy(SWEEP_INTERVAL));
     }
 
     /** Copies the payload once; the batches of the result refer to that copy. */
