@@ -1,6 +1,5 @@
 package io.nyala.execution.task;
 
-import io.nyala.execution.task.QueryOrder.Key;
 import io.nyala.execution.task.QueryOrder.Lane;
 import io.nyala.execution.task.QueryOrder.Priority;
 import io.nyala.execution.task.QueryOrder.Request;
@@ -40,7 +39,7 @@ final class FairQueue<T> {
     /** One light query can throttle all busy owners. Resuming them all at once would make its cost linear. */
     private static final int MAX_RESUMED_COUNT = 2;
 
-    private record Entry<T>(T query, Share<T> share, Request request, Key key, long sequence)
+    private record Entry<T>(T query, Share<T> share, Request request, QueryOrder.Key key, long sequence)
             implements Comparable<Entry<T>> {
         @Override
         public int compareTo(Entry<T> other) {
