@@ -12,6 +12,7 @@ import io.nyala.benchmark.disk.RefillCommand;
 import io.nyala.benchmark.freight.FreightCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
+import io.nyala.benchmark.largeworker.LargeWorkerCommand;
 import io.nyala.benchmark.metadata.MetadataCommand;
 import io.nyala.benchmark.metadata.PruningCommand;
 import io.nyala.benchmark.parquet.ParquetCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
             DeviceScanCommand.class,
             FreightCommand.class,
             ImportCommand.class,
+            LargeWorkerCommand.class,
             MetadataCommand.class,
             ModificationCommand.class,
             KernelCommand.class,
