@@ -131,7 +131,8 @@ public final class LargeWorkerCommand implements Callable<Integer> {
     }
 
     private void createObjects(Worker worker) throws SQLException {
-        int roleCount = workloads.stream().mapToInt(workload -> workload.roleCount).reduce(1, Math::max);
+        int roleCount =
+                workloads.stream().mapToInt(workload -> workload.roleCount).reduce(1, Math::max);
         try (Connection connection = BenchmarkCluster.openConnection(worker.sqlUrl());
                 Statement statement = connection.createStatement()) {
             statement.execute(Workload.SETUP_SQL);
@@ -179,7 +180,8 @@ public final class LargeWorkerCommand implements Callable<Integer> {
     }
 
     private Result sampleRate(LongAdder statementCount, List<Worker> workers) throws InterruptedException {
-        double startCpuSeconds = workers.stream().mapToDouble(Worker::getCpuSeconds).sum();
+        double startCpuSeconds =
+                workers.stream().mapToDouble(Worker::getCpuSeconds).sum();
         long startCount = statementCount.sum();
         long startNanos = System.nanoTime();
         Thread.sleep(Duration.ofSeconds(durationSeconds));

@@ -54,7 +54,8 @@ enum Workload {
             case LOOKUP, LOOKUP_ROLES, LOOKUP_EXTENDED -> {
                 int id = ThreadLocalRandom.current().nextInt(1_000_000);
                 checkAnswer(
-                        runQuery(connection, "SELECT weight FROM shipments WHERE day = %s AND id = %s", id / 50_000, id),
+                        runQuery(
+                                connection, "SELECT weight FROM shipments WHERE day = %s AND id = %s", id / 50_000, id),
                         id % 1000);
             }
             case DASHBOARD, DASHBOARD_ROLES, DASHBOARD_EXTENDED -> {

@@ -1,6 +1,5 @@
 package io.nyala.runtime.admission;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.common.HeapBudget;
 import io.nyala.common.MonotonicClock;
 import io.nyala.common.NyalaException;
@@ -8,9 +7,9 @@ import io.nyala.common.SqlState;
 import io.nyala.common.share.ShareOwner;
 import io.nyala.common.share.ShareUsage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits the queries of one coordinator. It enforces the concurrency limits of roles, and bounds the short queries that
  * start at a time, and the queries whose buffers are in its heap. The owner with the fewest running queries for its weight goes first.
- * Thread-safe.
+ * Thread-safe. Other threads are woken only outside the monitor, since they could preempt its holder.
  */
 public final class AdmissionController {
     public static final int MAX_QUEUED_QUERY_COUNT = 500;
@@ -63,6 +62,7 @@ public final class AdmissionController {
         private long startNanos = clock.getNanos();
 
         private Bound bound;
+        private boolean isGranted;
 
         private Slot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
             this.bound = bound;
@@ -88,14 +88,13 @@ public final class AdmissionController {
 
         /** Call it before a granted query waits for permits, so that it does not keep short queries from running. */
         public void markLarge() {
-            synchronized (AdmissionController.this) {
+            changeSlots(() -> {
                 if (bound == Bound.SHORT) {
                     boundCounts.merge(Bound.SHORT, -1, Integer::sum);
                     boundCounts.merge(Bound.LARGE, 1, Integer::sum);
                     bound = Bound.LARGE;
-                    admitWaiters();
                 }
-            }
+            });
         }
 
         /** Returns why the query waits. */
@@ -115,7 +114,16 @@ public final class AdmissionController {
 
         @Override
         public void close() {
-            releaseSlot(this);
+            changeSlots(() -> releaseSlot(this));
+        }
+
+        /** Whether admission cannot tell the two apart, so that the earlier one goes first. */
+        private boolean isAlike(Slot other) {
+            return owner.equals(other.owner)
+                    && roleLimit == other.roleLimit
+                    && isShort == other.isShort
+                    && work == other.work
+                    && bound == other.bound;
         }
     }
 
@@ -123,10 +131,11 @@ public final class AdmissionController {
     private final int processorCount;
     private final WriteThrottle<Slot> writeThrottle;
     private final BooleanSupplier isClusterSaturated;
+
+    // The monitor guards the following fields, and those of the slots.
     /** In arrival order. */
     private final Set<Slot> waiters = new LinkedHashSet<>();
     /** The granted slots in the short lane, oldest first. */
-    @GuardedBy("this")
     private final SequencedSet<Slot> laneSlots = new LinkedHashSet<>();
 
     private final ShareUsage runningCounts = new ShareUsage();
@@ -135,6 +144,9 @@ public final class AdmissionController {
     private final Map<Bound, Integer> boundCounts = new EnumMap<>(Bound.class);
 
     private final long maxRunningCount;
+
+    /** The waiters that are not short. */
+    private int longWaiterCount;
 
     public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
         this(
@@ -164,45 +176,80 @@ public final class AdmissionController {
         return requestSlot(owner, roleLimit, true, Work.READ, Bound.NONE);
     }
 
-    private synchronized Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
-        if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
-            throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
-        }
-        return addWaiter(new Slot(owner, roleLimit, isShort, work, bound));
-    }
-
-    /** For the parsing and analysis of a long request. It is never refused. */
-    public synchronized Slot requestParsingSlot(ShareOwner owner) {
-        return addWaiter(new Slot(owner, Long.MAX_VALUE, false, Work.PARSING, Bound.NONE));
-    }
-
-    private Slot addWaiter(Slot slot) {
-        waiters.add(slot);
-        admitWaiters();
+    private Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
+        Slot slot = new Slot(owner, roleLimit, isShort, work, bound);
+        changeSlots(() -> {
+            if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
+                throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
+            }
+            waiters.add(slot);
+            longWaiterCount += isShort ? 0 : 1;
+        });
         return slot;
     }
 
-    /** Admits the waiters that the current bounds allow. Call it periodically while a query waits. */
-    public synchronized void admitWaiters() {
-        long nowNanos = clock.getNanos();
-        while (!laneSlots.isEmpty() && nowNanos - laneSlots.getFirst().startNanos > MAX_LANE_NANOS) {
-            laneSlots.removeFirst();
+    /** For the parsing and analysis of a long request. It is never refused. */
+    public Slot requestParsingSlot(ShareOwner owner) {
+        return requestSlot(owner, Long.MAX_VALUE, false, Work.PARSING, Bound.NONE);
+    }
+
+    /**
+     * Admits the waiters that the current bounds allow, and refuses those that the full lane has held for MAX_QUEUE_TIME. No
+     * other wait has a timeout. Call it periodically while a query waits.
+     */
+    public void admitWaiters() {
+        List<Slot> expiredSlots = new ArrayList<>(0);
+        changeSlots(() -> {});
+        synchronized (this) {
+            long nowNanos = clock.getNanos();
+            for (Slot slot : waiters) {
+                if (!isEligible(slot)) {
+                    slot.startNanos = nowNanos;
+                } else if (slot.isShort && nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
+                    expiredSlots.add(slot);
+                }
+            }
+            expiredSlots.forEach(this::removeWaiter);
         }
-        for (Slot slot = findNextWaiter(nowNanos); slot != null; slot = findNextWaiter(nowNanos)) {
-            waiters.remove(slot);
-            if (slot.work != Work.PARSING) {
-                runningCounts.addAmount(slot.owner, 1);
+        expiredSlots.forEach(slot -> slot.grantFuture.completeExceptionally(
+                createOverloadError("the query was queued for %d s".formatted(MAX_QUEUE_TIME.toSeconds()))));
+    }
+
+    /** Applies change under the monitor, and admits the waiters that the bounds then allow. */
+    private void changeSlots(Runnable change) {
+        List<Slot> grantedSlots = new ArrayList<>(1);
+        synchronized (this) {
+            change.run();
+            long nowNanos = clock.getNanos();
+            while (!laneSlots.isEmpty() && nowNanos - laneSlots.getFirst().startNanos > MAX_LANE_NANOS) {
+                laneSlots.removeFirst();
             }
-            boundCounts.merge(slot.bound, 1, Integer::sum);
-            slot.startNanos = nowNanos;
-            if (slot.isShort) {
-                laneSlots.add(slot);
+            for (Slot slot = findNextWaiter(); slot != null; slot = findNextWaiter()) {
+                grantSlot(slot, nowNanos);
+                grantedSlots.add(slot);
             }
-            if (slot.work != Work.READ) {
-                writeThrottle.addWrite(slot, slot.owner, nowNanos);
-            }
-            slot.grantFuture.complete(null);
         }
+        grantedSlots.forEach(slot -> slot.grantFuture.complete(null));
+    }
+
+    private void grantSlot(Slot slot, long nowNanos) {
+        removeWaiter(slot);
+        slot.isGranted = true;
+        if (slot.work != Work.PARSING) {
+            runningCounts.addAmount(slot.owner, 1);
+        }
+        boundCounts.merge(slot.bound, 1, Integer::sum);
+        slot.startNanos = nowNanos;
+        if (slot.isShort) {
+            laneSlots.add(slot);
+        }
+        if (slot.work != Work.READ) {
+            writeThrottle.addWrite(slot, slot.owner, nowNanos);
+        }
+    }
+
+    private void removeWaiter(Slot slot) {
+        longWaiterCount -= waiters.remove(slot) && !slot.isShort ? 1 : 0;
     }
 
     public static NyalaException createOverloadError(String cause) {
@@ -210,41 +257,45 @@ public final class AdmissionController {
                 .withHint("Nothing was changed. Send the statement again later.");
     }
 
-    private synchronized void releaseSlot(Slot slot) {
-        if (!waiters.remove(slot) && !slot.grantFuture.isCompletedExceptionally()) {
-            laneSlots.remove(slot);
-            boundCounts.merge(slot.bound, -1, Integer::sum);
-            if (slot.work != Work.READ) {
-                writeThrottle.removeWrite(slot, slot.owner, clock.getNanos());
-            }
-            if (slot.work != Work.PARSING) {
-                runningCounts.addAmount(slot.owner, -1);
-            }
-            admitWaiters();
+    private void releaseSlot(Slot slot) {
+        if (!slot.isGranted) {
+            removeWaiter(slot);
+            return;
+        }
+        slot.isGranted = false;
+        laneSlots.remove(slot);
+        boundCounts.merge(slot.bound, -1, Integer::sum);
+        if (slot.work != Work.READ) {
+            writeThrottle.removeWrite(slot, slot.owner, clock.getNanos());
+        }
+        if (slot.work != Work.PARSING) {
+            runningCounts.addAmount(slot.owner, -1);
         }
     }
 
-    /** Also refuses the waiters that the full lane has held for MAX_QUEUE_TIME. No other wait has a timeout. */
-    @GuardedBy("this")
-    private @Nullable Slot findNextWaiter(long nowNanos) {
+    private @Nullable Slot findNextWaiter() {
         if (waiters.isEmpty()) {
             return null;
         }
         boolean hasCapacity = hasCapacity(laneSlots.size());
         // A role without a running query does not wait for the queries of a few others.
         boolean admitsIdleRole = hasCapacity || hasCapacity(runningCounts.getRoleCount());
+        if (!admitsIdleRole && longWaiterCount == 0) {
+            return null;
+        }
         Slot next = null;
-        for (Iterator<Slot> iterator = waiters.iterator(); iterator.hasNext(); ) {
-            Slot slot = iterator.next();
-            if (!isEligible(slot)) {
-                slot.startNanos = nowNanos;
-            } else if (hasCapacity || !slot.isShort || (admitsIdleRole && getRunningCount(slot) == 0)) {
-                next = next == null || precedesSlot(slot, next) ? slot : next;
-            } else if (nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
-                iterator.remove();
-                slot.grantFuture.completeExceptionally(
-                        createOverloadError("the query was queued for %d s".formatted(MAX_QUEUE_TIME.toSeconds())));
+        Slot previous = null;
+        for (Slot slot : waiters) {
+            if ((previous == null || !slot.isAlike(previous))
+                    && (hasCapacity || !slot.isShort || (admitsIdleRole && getRunningCount(slot) == 0))
+                    && isEligible(slot)
+                    && (next == null || precedesSlot(slot, next))) {
+                next = slot;
+                if (slot.work != Work.PARSING && runningCounts.getWeightedAmount(slot.owner) == 0) {
+                    break;
+                }
             }
+            previous = slot;
         }
         return next;
     }

@@ -145,6 +145,9 @@ public final class CongestionMonitor {
     @GuardedBy("this")
     private final Map<Integer, Double> offeredNanosByGroupId = new HashMap<>();
 
+    /** As of the last view. Without congestion, a query takes no lock here. */
+    private volatile boolean isCongested;
+
     public CongestionMonitor(MonotonicClock clock, int processorCount) {
         this.clock = clock;
         this.processorCount = processorCount;
@@ -201,15 +204,21 @@ public final class CongestionMonitor {
             // Short bursts do not add up.
             congestedViewCount = Math.max(0, congestedViewCount - 1);
         }
+        isCongested = congestedViewCount > 0 || throttle.hasThrottledOwner();
     }
 
     /** Whether checkRead needs to see the reads. */
-    public synchronized boolean isCongested() {
-        return congestedViewCount > 0 || throttle.hasThrottledOwner();
+    public boolean isCongested() {
+        return isCongested;
     }
 
-    public synchronized boolean isThrottled(ShareOwner owner) {
-        return throttle.isThrottled(owner);
+    public boolean isThrottled(ShareOwner owner) {
+        if (!isCongested) {
+            return false;
+        }
+        synchronized (this) {
+            return throttle.isThrottled(owner);
+        }
     }
 
     synchronized boolean isShedding() {

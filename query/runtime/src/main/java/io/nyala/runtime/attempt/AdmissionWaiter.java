@@ -67,7 +67,9 @@ record AdmissionWaiter(AdmittedQuery.Services services, QueryThread thread, Trac
                 timeoutCheck.accept(System.nanoTime() - callNanos);
                 recordState("queued", reasonSupplier.get(), startNanos);
                 thread.awaitEvents(pollNanos);
-                services.admission().admitWaiters();
+                if (!grantFuture.isDone()) {
+                    services.admission().admitWaiters();
+                }
             }
             return Futures.awaitResult(grantFuture);
         } finally {

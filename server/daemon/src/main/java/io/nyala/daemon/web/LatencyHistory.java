@@ -1,15 +1,16 @@
 package io.nyala.daemon.web;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.daemon.proto.LatencySlot;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /** The durations of the statements of the last five minutes, in a form that can be summed over workers. Thread-safe. */
@@ -21,28 +22,37 @@ public final class LatencyHistory {
 
     private final InstantSource clock;
 
-    @GuardedBy("this")
-    private final NavigableMap<Long, LatencySlot.Builder> slots = new TreeMap<>();
+    private final ConcurrentNavigableMap<Long, Slot> slots = new ConcurrentSkipListMap<>();
+
+    private record Slot(Map<Integer, LongAdder> countsByBucket, LongAdder failureCount) {
+        LatencySlot encode(long startSeconds) {
+            LatencySlot.Builder slot =
+                    LatencySlot.newBuilder().setStartSeconds(startSeconds).setFailureCount(failureCount.intValue());
+            countsByBucket.forEach((bucket, count) -> slot.putCounts(bucket, count.intValue()));
+            return slot.build();
+        }
+    }
 
     public LatencyHistory(InstantSource clock) {
         this.clock = clock;
     }
 
-    public synchronized void recordStatement(long elapsedNanos, boolean failed) {
+    public void recordStatement(long elapsedNanos, boolean failed) {
         long startSeconds = getSlotStart();
         int bucket = (int) Math.round(BUCKETS_PER_DOUBLING * Math.log(Math.max(1, elapsedNanos / 1e3)) / Math.log(2));
-        LatencySlot.Builder slot = slots.computeIfAbsent(
-                startSeconds, start -> LatencySlot.newBuilder().setStartSeconds(start));
-        slot.putCounts(bucket, slot.getCountsOrDefault(bucket, 0) + 1)
-                .setFailureCount(slot.getFailureCount() + (failed ? 1 : 0));
-        if (slots.size() > SLOT_COUNT + 1) {
-            slots.pollFirstEntry();
+        Slot slot = slots.computeIfAbsent(startSeconds, start -> {
+            slots.headMap(start - (long) SLOT_COUNT * SLOT_SECONDS).clear();
+            return new Slot(new ConcurrentSkipListMap<>(), new LongAdder());
+        });
+        slot.countsByBucket().computeIfAbsent(bucket, _ -> new LongAdder()).increment();
+        if (failed) {
+            slot.failureCount().increment();
         }
     }
 
-    public synchronized List<LatencySlot> getSlots() {
-        return slots.tailMap(getSlotStart() - (long) SLOT_COUNT * SLOT_SECONDS).values().stream()
-                .map(LatencySlot.Builder::build)
+    public List<LatencySlot> getSlots() {
+        return slots.tailMap(getSlotStart() - (long) SLOT_COUNT * SLOT_SECONDS).entrySet().stream()
+                .map(entry -> entry.getValue().encode(entry.getKey()))
                 .toList();
     }
 
