@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -77,7 +78,8 @@ public final class LargeWorkerCommand implements Callable<Integer> {
         Map<Workload, Result> large = measureClusters(1);
         int exitStatus = 0;
         for (Workload workload : small.keySet()) {
-            double share = large.get(workload).rate() / small.get(workload).rate();
+            double share = Objects.requireNonNull(large.get(workload)).rate()
+                    / small.get(workload).rate();
             System.out.printf("%s: %.2f%n", workload, share);
             exitStatus = share < MIN_SHARE ? 1 : exitStatus;
         }
