@@ -1,5 +1,6 @@
 package io.nyala.function;
 
+import java.util.List;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
@@ -40,6 +41,14 @@ public interface Accumulator {
 
     /** Returns the results of groupCount groups from firstGroup. More rows may be added afterwards. */
     Vector getResults(int firstGroup, int groupCount);
+
+    /**
+     * Returns the fold of each state column, or none if the state is not made of folds. A single fold is also the result.
+     * An operator may compute such states without this object.
+     */
+    default List<StateFold> getStateFolds() {
+        return List.of();
+    }
 
     long getRetainedBytes();
 }

@@ -1,5 +1,7 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.function.EvaluationContext;
+import io.nyala.function.StateFold;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.InputUse;
@@ -72,6 +74,20 @@ public final class AggregateLayout {
         List<DataType> types = Columns.getTypes(node.keys());
         functions.forEach(function -> types.addAll(function.getStateTypes()));
         return types;
+    }
+
+    /** Returns the fold of each state column, or none unless there are keys and all calls are plain folds. */
+    List<StateFold> findStateFolds(EvaluationContext context) {
+        List<StateFold> folds = new ArrayList<>();
+        for (int index = 0; index < functions.size() && getKeyCount() > 0 && isMergeable(); index++) {
+            AggregateCall call = node.calls().get(index);
+            List<StateFold> callFolds = functions.get(index).createAccumulator(context).getStateFolds();
+            if (callFolds.isEmpty() || (!readsStates() && (call.filter() != null || call.arguments().size() > 1))) {
+                return List.of();
+            }
+            folds.addAll(callFolds);
+        }
+        return folds;
     }
 
     /** Returns the input columns that the calls read. The caller must not modify the array. */

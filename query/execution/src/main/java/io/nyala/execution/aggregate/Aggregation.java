@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The SINGLE and FINAL steps. Each instance pre-aggregates into its own table. While the tables stay small, they are
  * merged into one at the end. Otherwise states and bypassed rows go to hash partitions, which the instances of the next
  * pipeline merge and emit independently. Calls that retain their rows send them all to the partitions. Only the
- * partitions spill.
+ * partitions spill. If DenseTables of one layout hold all groups, the next pipeline reads those instead.
  */
 public final class Aggregation implements SinkFactory {
 
@@ -45,12 +46,18 @@ public final class Aggregation implements SinkFactory {
     /** The bitmaps of finished instances cannot spill, so they take at most this share of the query's memory limit. */
     private static final double MAX_BITMAP_MEMORY_SHARE = 0.125;
 
+    /** A step partitions this many batches of a full table, and so ends it long before the next one is full. */
+    private static final int DRAINED_BATCHES_PER_STEP = 16;
+
     private final AggregateLayout layout;
     private final PlanNodeContext context;
     private final AtomicInteger sinkCount = new AtomicInteger();
     private final Queue<GroupAggregator> smallTables = new ConcurrentLinkedQueue<>();
     private final RowStore smallInput;
     private final AtomicLong bitmapBytes = new AtomicLong();
+    private final DenseTableFactory denseTableFactory;
+    private final Queue<DenseTable> denseTables = new ConcurrentLinkedQueue<>();
+    private final AtomicLong denseBytes = new AtomicLong();
 
     @GuardedBy("this")
     private List<AggregatePartition> partitions = List.of();
@@ -58,6 +65,7 @@ public final class Aggregation implements SinkFactory {
     public Aggregation(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
+        denseTableFactory = new DenseTableFactory(layout, context);
         smallInput = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
     }
 
@@ -69,6 +77,37 @@ public final class Aggregation implements SinkFactory {
 
     @Override
     public CompletableFuture<?> finishInput() {
+        if (denseTables.isEmpty()) {
+            finishSmallTables();
+            return Pipeline.READY;
+        } else if (!isPartitioned() && tryMergeDenseTables()) {
+            return Pipeline.READY;
+        }
+        getOrCreatePartitions();
+        finishSmallTables();
+        List<SupplierSource.BatchSupplier> readers = denseTables.stream()
+                .flatMap(table -> table.drainGroups(context.getThreadCount(), true).stream())
+                .toList();
+        denseTables.clear();
+        return context.runSources(Sources.shareItems(readers, SupplierSource::new), states -> {
+            RowPartitioner partitioner = createPartitioner(true);
+            return Sources.drainToSink(
+                    states, Sink.createSink(partitioner::addBatch, partitioner::flushPartitions, partitioner::close));
+        });
+    }
+
+    /** Returns whether one table in denseTables holds all groups afterwards. */
+    private boolean tryMergeDenseTables() {
+        DenseTable target = denseTables.element();
+        smallTables.removeIf(table -> {
+            DenseTable denseTable = denseTableFactory.tryConvertToSharedLayout(table);
+            return denseTable != null && denseTables.add(denseTable);
+        });
+        denseTables.removeIf(table -> table != target && target.tryMergeTable(table));
+        return smallTables.isEmpty() && denseTables.size() == 1;
+    }
+
+    private void finishSmallTables() {
         smallTables.stream().filter(GroupAggregator::hasBitmap).findFirst().ifPresent(this::mergeIntoBitmap);
         // A frozen table takes no new group, and may be too large to merge into another one.
         if (isPartitioned() || (smallTables.size() > 1 && smallTables.stream().anyMatch(GroupAggregator::isFrozen))) {
@@ -91,13 +130,16 @@ public final class Aggregation implements SinkFactory {
             smallTables.add(merged);
         }
         smallInput.close();
-        return Pipeline.READY;
     }
 
     /** Returns the source of the results, for use after finishInput. */
     public SourceFactory createSourceFactory() {
         if (isPartitioned()) {
             return Sources.shareItems(getOrCreatePartitions(), AggregatePartition::openResults);
+        }
+        if (!denseTables.isEmpty()) {
+            return Sources.shareItems(
+                    denseTables.remove().drainGroups(context.getThreadCount(), false), SupplierSource::new);
         }
         GroupAggregator merged = smallTables.remove();
         return merged.hasBitmap()
@@ -133,8 +175,11 @@ public final class Aggregation implements SinkFactory {
     }
 
     private boolean isWithinBitmapLimit(long byteCount) {
-        return (double) byteCount
-                        <= MAX_BITMAP_MEMORY_SHARE * (double) context.memory().getLimitBytes()
+        return isWithinShare(byteCount, MAX_BITMAP_MEMORY_SHARE);
+    }
+
+    private boolean isWithinShare(long byteCount, double share) {
+        return (double) byteCount <= share * (double) context.memory().getLimitBytes()
                 && !context.memory().isUnderPressure();
     }
 
@@ -172,7 +217,8 @@ public final class Aggregation implements SinkFactory {
 
     private final class InstanceSink implements Sink {
 
-        private final PreAggregator preAggregator = new PreAggregator(layout, context);
+        private final PreAggregator preAggregator = new PreAggregator(layout, denseTableFactory, context);
+        private final Queue<SupplierSource.BatchSupplier> fullTables = new ArrayDeque<>();
         private final RowStore firstRows = new RowStore(Columns.getTypes(layout.getInputColumns()), context);
         private @Nullable RowPartitioner inputPartitioner;
         private @Nullable RowPartitioner statePartitioner;
@@ -185,10 +231,11 @@ public final class Aggregation implements SinkFactory {
                 Batch bypassedRows = preAggregator.addInput(batch);
                 inputUse = layout.getInputUse(batch, bypassedRows);
                 partitionRows(bypassedRows);
-                GroupAggregator table = preAggregator.takeFullTable();
-                if (table != null) {
-                    addStates(table);
+                SupplierSource.BatchSupplier states = preAggregator.drainFullTable();
+                if (states != null) {
+                    fullTables.add(states);
                 }
+                drainFullTables();
             } else if (inputPartitioner == null && canKeepRows(batch)) {
                 firstRows.addBatch(batch);
             } else {
@@ -205,19 +252,39 @@ public final class Aggregation implements SinkFactory {
         public boolean finishInput() {
             flushInput();
             firstRows.getBatches().forEach(smallInput::addBatch);
+            firstRows.close();
+            finishTable();
+            drainFullTables();
+            if (fullTables.isEmpty() && statePartitioner != null) {
+                statePartitioner.flushPartitions();
+            }
+            return fullTables.isEmpty();
+        }
+
+        private void finishTable() {
             GroupAggregator table = preAggregator.takeTable();
-            if (table != null
+            boolean isLarge = table != null
                     && table.getGroupCount() > context.scaleAggregationCount(MAX_UNPARTITIONED_COUNT)
-                    && sinkCount.get() > 1
+                    && sinkCount.get() > 1;
+            DenseTable denseTable = table != null && isLarge && !isPartitioned()
+                    ? denseTableFactory.tryConvertToSharedLayout(table)
+                    : preAggregator.takeDenseTable();
+            if (denseTable != null) {
+                // The tables of finished instances cannot spill.
+                if (!isPartitioned()
+                        && isWithinShare(
+                                denseBytes.addAndGet(denseTable.getRetainedBytes()), PreAggregator.MAX_MEMORY_SHARE)) {
+                    denseTables.add(denseTable);
+                } else {
+                    fullTables.add(denseTable.drainStates());
+                }
+            } else if (table != null
+                    && isLarge
                     && !(table.hasBitmap() && isWithinBitmapLimit(bitmapBytes.addAndGet(table.getRetainedBytes())))) {
-                addStates(table);
+                fullTables.add(table.drainStates());
             } else if (table != null) {
                 smallTables.add(table);
             }
-            if (statePartitioner != null) {
-                statePartitioner.flushPartitions();
-            }
-            return true;
         }
 
         @Override
@@ -245,14 +312,29 @@ public final class Aggregation implements SinkFactory {
         }
 
         /** Unless memory is scarce, the partitioner outlives the table, so that small tables still give full batches. */
-        private void addStates(GroupAggregator table) {
-            if (context.getBufferBytes() < MIN_RETAINED_PARTITIONER_BYTES) {
-                flushInput();
-                partitionStates(table);
+        private void drainFullTables() {
+            if (fullTables.isEmpty()) {
                 return;
             }
+            boolean isMemoryScarce = context.getBufferBytes() < MIN_RETAINED_PARTITIONER_BYTES;
+            if (isMemoryScarce) {
+                flushInput();
+            }
             statePartitioner = statePartitioner == null ? createPartitioner(true) : statePartitioner;
-            table.drainStates().forEachBatch(statePartitioner::addBatch);
+            for (int count = 0; !fullTables.isEmpty() && (isMemoryScarce || count < DRAINED_BATCHES_PER_STEP); count++) {
+                context.checkCancellation();
+                Batch states = fullTables.element().getNextBatch();
+                if (states == null) {
+                    fullTables.remove();
+                } else {
+                    statePartitioner.addBatch(states);
+                }
+            }
+            if (isMemoryScarce) {
+                statePartitioner.flushPartitions();
+                statePartitioner.close();
+                statePartitioner = null;
+            }
         }
 
         private boolean canKeepRows(Batch batch) {

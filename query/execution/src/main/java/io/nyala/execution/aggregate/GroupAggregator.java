@@ -213,6 +213,24 @@ final class GroupAggregator implements AutoCloseable {
         return drainGroups(true);
     }
 
+    /** Returns one batch of the groups from firstGroup. Not for a bitmap. */
+    Batch readGroups(int firstGroup, boolean emitsStates) {
+        int groupCount = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroup);
+        Vector[] columns = table == null ? new Vector[0] : table.getKeys(firstGroup, groupCount);
+        for (CallState call : calls) {
+            Vector[] outputs = emitsStates
+                    ? call.accumulator.getStates(firstGroup, groupCount)
+                    : new Vector[] {call.accumulator.getResults(firstGroup, groupCount)};
+            columns = Batches.joinColumns(columns, outputs);
+        }
+        return new Batch(columns, groupCount);
+    }
+
+    /** Returns the key columns of all groups. Not for a bitmap. */
+    Vector[] getKeys() {
+        return Objects.requireNonNull(table).getKeys(0, getGroupCount());
+    }
+
     /** Like drainStates, with the result of each call. */
     SupplierSource.BatchSupplier drainResults() {
         for (CallState call : calls) {
@@ -239,19 +257,11 @@ final class GroupAggregator implements AutoCloseable {
         AtomicInteger nextGroup = new AtomicInteger();
         return () -> {
             int firstGroup = nextGroup.getAndAdd(Batch.TARGET_ROW_COUNT);
-            int groupCount = Math.min(Batch.TARGET_ROW_COUNT, getGroupCount() - firstGroup);
-            if (groupCount <= 0) {
+            if (firstGroup >= getGroupCount()) {
                 close();
                 return null;
             }
-            Vector[] columns = table == null ? new Vector[0] : table.getKeys(firstGroup, groupCount);
-            for (CallState call : calls) {
-                Vector[] outputs = emitsStates
-                        ? call.accumulator.getStates(firstGroup, groupCount)
-                        : new Vector[] {call.accumulator.getResults(firstGroup, groupCount)};
-                columns = Batches.joinColumns(columns, outputs);
-            }
-            return new Batch(columns, groupCount);
+            return readGroups(firstGroup, emitsStates);
         };
     }
 

@@ -39,7 +39,7 @@ public final class PartialAggregateOperator implements Operator {
             if (bypassedRows.rowCount() > 0) {
                 bypassedBatch = GroupAggregator.convertToStates(bypassedRows, layout, context);
             }
-            startDraining(table.takeFullTable());
+            states = table.drainFullTable();
         } finally {
             tables.returnTable(table);
         }
@@ -60,7 +60,7 @@ public final class PartialAggregateOperator implements Operator {
         Batch batch = bypassedBatch != null || states == null ? bypassedBatch : states.getNextBatch();
         bypassedBatch = null;
         while (batch == null && !finishedTables.isEmpty()) {
-            startDraining(finishedTables.remove().takeTable());
+            states = finishedTables.remove().drainTable();
             batch = states == null ? null : states.getNextBatch();
         }
         states = batch == null ? null : states;
@@ -73,9 +73,5 @@ public final class PartialAggregateOperator implements Operator {
         if (ownsTables) {
             tables.close();
         }
-    }
-
-    private void startDraining(@Nullable GroupAggregator table) {
-        states = table == null ? null : table.drainStates();
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.execution.aggregate;
 
+import java.util.ArrayList;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import java.util.ArrayDeque;
@@ -8,11 +9,12 @@ import java.util.List;
 
 /**
  * The tables of a partial aggregation whose instances outnumber the threads. An instance borrows one for each batch, so a
- * node emits a group once per thread and not once per instance. The last instance to finish emits them. Thread-safe.
+ * node emits a group once per thread and not once per instance. The last instances to finish emit them. Thread-safe.
  */
 public final class PartialTables implements AutoCloseable {
     private final AggregateLayout layout;
     private final PlanNodeContext context;
+    private final DenseTableFactory denseTables;
 
     @GuardedBy("this")
     private final Deque<PreAggregator> idleTables = new ArrayDeque<>();
@@ -20,27 +22,34 @@ public final class PartialTables implements AutoCloseable {
     @GuardedBy("this")
     private int userCount;
 
+    @GuardedBy("this")
+    private int tableCount;
+
     public PartialTables(AggregateLayout layout, PlanNodeContext context) {
         this.layout = layout;
         this.context = context;
+        denseTables = new DenseTableFactory(layout, context);
     }
 
     synchronized void addUser() {
         userCount++;
     }
 
-    /** Returns the tables that the caller must emit and close: all of them if it is the last user, and otherwise none. */
+    /** Returns the tables that the caller must emit and close: those that outnumber the remaining users. */
     synchronized List<PreAggregator> removeUser() {
-        if (--userCount > 0) {
-            return List.of();
+        List<PreAggregator> tables = new ArrayList<>();
+        for (userCount--; tableCount > userCount; tableCount--) {
+            tables.add(idleTables.removeLast());
         }
-        List<PreAggregator> tables = List.copyOf(idleTables);
-        idleTables.clear();
         return tables;
     }
 
     synchronized PreAggregator borrowTable() {
-        return idleTables.isEmpty() ? new PreAggregator(layout, context) : idleTables.pop();
+        if (idleTables.isEmpty()) {
+            tableCount++;
+            return new PreAggregator(layout, denseTables, context);
+        }
+        return idleTables.pop();
     }
 
     synchronized void returnTable(PreAggregator table) {
@@ -50,6 +59,7 @@ public final class PartialTables implements AutoCloseable {
     @Override
     public synchronized void close() {
         idleTables.forEach(PreAggregator::close);
+        tableCount -= idleTables.size();
         idleTables.clear();
     }
 }

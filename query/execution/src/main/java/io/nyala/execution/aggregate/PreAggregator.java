@@ -1,5 +1,7 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.pipeline.SupplierSource;
+import java.util.concurrent.atomic.AtomicLong;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.hash.BitmapKeySet;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * keys have a long tail, it is frozen while it still fits the processor's cache: it keeps aggregating its frequent keys,
  * and other rows bypass it, until a new table would do better. Otherwise a series of small tables combines clustered keys,
  * and if that gains too little, all rows bypass this step. Each choice ends after a while, since data changes.
- * Dense keys without calls move to a bitmap instead. See journal/aggregation-tables.md.
+ * Dense keys move to a DenseTable instead, or without calls to a bitmap. See journal/aggregation-tables.md.
  */
 final class PreAggregator implements AutoCloseable {
     private static final int MAX_GROUP_COUNT = 250 * 1024;
@@ -32,15 +34,23 @@ final class PreAggregator implements AutoCloseable {
 
     private static final long MAX_RETAINED_BYTES = 32 << 20;
     /** The tables of all threads take at most this share of the query's memory limit. */
-    private static final double MAX_MEMORY_SHARE = 0.25;
+    static final double MAX_MEMORY_SHARE = 0.25;
 
     private static final int RETRY_INTERVAL_ROW_COUNT = 4 << 20;
     private static final int FREQUENT_KEYS_ROW_COUNT = 16 << 20;
     /** One thread merges up to this many groups faster in one table than in partitions. */
     private static final int MAX_UNPARTITIONED_GROUP_COUNT = 48 * 1024;
 
-    /** The keys of this many groups decide whether a bitmap replaces a table without calls. */
-    private static final int BITMAP_SAMPLE_GROUP_COUNT = 24 * 1024;
+    /** The keys of this many groups decide whether a bitmap or a DenseTable replaces a table. */
+    private static final int SAMPLE_GROUP_COUNT = 24 * 1024;
+
+    private static final long MIN_DENSE_LIMIT_BYTES = 8 << 20;
+    private static final long MAX_DENSE_STATE_BYTES = 64 << 20;
+    /** A DenseTable that holds all groups spares the step after it a hash table, which would be larger. */
+    private static final long MAX_DENSE_RESULT_BYTES = 1 << 30;
+    /** A DenseTable that has rejected a batch before it had this many rows is not followed by another. */
+    private static final int MIN_DENSE_ROW_COUNT = 256 * 1024;
+
 
     /** One batch of sparse keys adds half as much to a bitmap. */
     private static final long MIN_BITMAP_LIMIT_BYTES = 2L * Batch.TARGET_ROW_COUNT * BitmapKeySet.PAGE_BYTES;
@@ -65,6 +75,7 @@ final class PreAggregator implements AutoCloseable {
 
     private final AggregateLayout layout;
     private final PlanNodeContext context;
+    private final DenseTableFactory denseTables;
     private final long maxRetainedBytes;
     private Mode mode = Mode.GROWING_TABLE;
     private long rowCountUntilRetry;
@@ -74,19 +85,32 @@ final class PreAggregator implements AutoCloseable {
     private NewKeyRates rates = new NewKeyRates();
 
     private boolean mayUseBitmap = true;
+    private boolean mayUseDenseTable = true;
+    /** Replaces aggregator while it is set. */
+    private @Nullable DenseTable denseTable;
+
+    private boolean hasRejectedBatch;
+    // The groups that have been read from the previous DenseTable, and its rows.
+    private AtomicLong denseGroupCount = new AtomicLong();
+    private long denseRowCount = 1;
     // The rows that the frozen table has received and missed in the current sample.
     private int probedRowCount;
     private int missedRowCount;
 
-    PreAggregator(AggregateLayout layout, PlanNodeContext context) {
+    PreAggregator(AggregateLayout layout, DenseTableFactory denseTables, PlanNodeContext context) {
         this.layout = layout;
+        this.denseTables = denseTables;
         this.context = context;
-        maxRetainedBytes = Math.min(MAX_RETAINED_BYTES, (long)
-                (MAX_MEMORY_SHARE * (double) context.memory().getLimitBytes() / context.getThreadCount()));
+        maxRetainedBytes = Math.min(MAX_RETAINED_BYTES, getThreadShareBytes());
     }
 
     /** Aggregates some rows of batch, and returns the others, which the caller has to pass on. */
     Batch addInput(Batch batch) {
+        if (denseTable != null) {
+            hasRejectedBatch = !denseTable.tryAddInput(batch);
+            aggregatedRowCount += hasRejectedBatch ? 0 : batch.rowCount();
+            return hasRejectedBatch ? batch : Batches.EMPTY;
+        }
         rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
             mode = mode != Mode.GROWING_TABLE && (rowCountUntilRetry < 0 || detectCycle(batch))
@@ -108,18 +132,60 @@ final class PreAggregator implements AutoCloseable {
         return Batches.EMPTY;
     }
 
-    /** Transfers the table to the caller if it is full or ineffective. */
+    /** Returns the states of the table and drops it, if it is full or ineffective. */
+    SupplierSource.@Nullable BatchSupplier drainFullTable() {
+        tryConvertToDenseTable();
+        if (denseTable == null) {
+            GroupAggregator table = takeFullTable();
+            return table == null ? null : table.drainStates();
+        }
+        if (!hasRejectedBatch && denseTable.getRetainedBytes() < getMaxDenseBytes()) {
+            return null;
+        }
+        mayUseDenseTable = aggregatedRowCount >= context.scaleAggregationCount(MIN_DENSE_ROW_COUNT);
+        hasRejectedBatch = false;
+        denseGroupCount = denseTable.readGroupCount;
+        denseRowCount = aggregatedRowCount;
+        return drainTable();
+    }
+
+    /** Returns the states of the table and drops it, if there is one. */
+    SupplierSource.@Nullable BatchSupplier drainTable() {
+        DenseTable dense = takeDenseTable();
+        GroupAggregator table = takeTable();
+        return dense != null ? dense.drainStates() : table == null ? null : table.drainStates();
+    }
+
+    /** Transfers the DenseTable to the caller, if there is one. */
     @Nullable
-    GroupAggregator takeFullTable() {
+    DenseTable takeDenseTable() {
+        DenseTable table = denseTable;
+        denseTable = null;
+        return table;
+    }
+
+    private void tryConvertToDenseTable() {
+        if (mayUseDenseTable
+                && aggregator != null
+                && aggregator.getGroupCount() >= context.scaleAggregationCount(SAMPLE_GROUP_COUNT)) {
+            boolean isPromising = isEffective((double) denseGroupCount.get() / (double) denseRowCount)
+                    && getMaxDenseBytes() >= MIN_DENSE_LIMIT_BYTES;
+            denseTable = isPromising ? denseTables.tryConvertTable(aggregator) : null;
+            mayUseDenseTable = denseTable != null;
+            aggregator = mayUseDenseTable ? null : aggregator;
+        }
+    }
+
+    private @Nullable GroupAggregator takeFullTable() {
         if (aggregator == null) {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
         if (mayUseBitmap
-                && groupCount >= context.scaleAggregationCount(BITMAP_SAMPLE_GROUP_COUNT)
+                && groupCount >= context.scaleAggregationCount(SAMPLE_GROUP_COUNT)
                 && !aggregator.isFrozen()) {
             mayUseBitmap = false;
-            if (getInstanceLimitBytes() >= MIN_BITMAP_LIMIT_BYTES
+            if (Math.min(maxRetainedBytes, getInstanceShareBytes()) >= MIN_BITMAP_LIMIT_BYTES
                     && aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
                 context.addToCounter("bitmaps", 1);
             }
@@ -178,6 +244,9 @@ final class PreAggregator implements AutoCloseable {
     public void close() {
         if (aggregator != null) {
             aggregator.close();
+        }
+        if (denseTable != null) {
+            denseTable.close();
         }
     }
 
@@ -253,17 +322,29 @@ final class PreAggregator implements AutoCloseable {
     }
 
     private long getMaxRetainedBytes() {
+        return limitBytes(maxRetainedBytes);
+    }
+
+    private long getMaxDenseBytes() {
+        return limitBytes(
+                Math.min(layout.emitsStates() ? MAX_DENSE_STATE_BYTES : MAX_DENSE_RESULT_BYTES, getThreadShareBytes()));
+    }
+
+    private long limitBytes(long maxBytes) {
         return context.memory().isUnderPressure()
                 ? context.getBufferBytes()
-                : Math.min(getInstanceLimitBytes(), context.spillSpace().getThresholdBytes());
+                : Math.min(
+                        Math.min(maxBytes, getInstanceShareBytes()),
+                        context.spillSpace().getThresholdBytes());
+    }
+
+    private long getThreadShareBytes() {
+        return (long) (MAX_MEMORY_SHARE * (double) context.memory().getLimitBytes() / context.getThreadCount());
     }
 
     /** The tables of many pipelines double at about the same time, which would pass the limit before any is flushed. */
-    private long getInstanceLimitBytes() {
-        return Math.min(
-                maxRetainedBytes,
-                context.memory().getGrantLimitBytes()
-                        / Math.max(1, context.memory().getActiveInstanceCount()));
+    private long getInstanceShareBytes() {
+        return context.memory().getGrantLimitBytes() / Math.max(1, context.memory().getActiveInstanceCount());
     }
 
     /** Collected rows do not shrink, so they leave while they are in the cache, once each state is long enough. */

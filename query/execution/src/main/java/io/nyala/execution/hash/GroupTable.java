@@ -29,9 +29,17 @@ public interface GroupTable {
                             ? new RunGroupCache(new LongGroupTable(arrayPolicy, reservation))
                             : new HashGroupTable(keyTypes, reservation));
         }
-        return keyTypes.stream().allMatch(PackedGroupTable::canPack)
+        return keyTypes.stream().allMatch(GroupTable::hasIdenticalKeys)
                 ? new RunGroupCache(new PackedGroupTable(keyTypes, arrayPolicy, reservation))
                 : new HashGroupTable(keyTypes, reservation);
+    }
+
+    /** Whether equal values of type are identical, so that groups can share one. 0 and -0, or 1.0 and 1.00, are not. */
+    static boolean hasIdenticalKeys(DataType type) {
+        return switch (type.getPhysicalType()) {
+            case LONG, INT128, BYTES -> true;
+            case DOUBLE, OBJECT, LIST, STRUCT -> false;
+        };
     }
 
     /** Writes the group of each of rowCount rows to groupIds, and adds the keys that are new. */

@@ -88,14 +88,6 @@ final class PackedGroupTable implements OrderedGroupTable {
         packedTable = new LongGroupTable(arrayPolicy, packedReservation);
     }
 
-    /** Whether equal values of type are identical, so that groups can share one. 0 and -0, or 1.0 and 1.00, are not. */
-    static boolean canPack(DataType type) {
-        return switch (type.getPhysicalType()) {
-            case LONG, INT128, BYTES -> true;
-            case DOUBLE, OBJECT, LIST, STRUCT -> false;
-        };
-    }
-
     @Override
     public void assignGroups(Vector[] keys, int rowCount, int[] groupIds) {
         OrderedGroupTable table = tryAssignPackedGroups(keys, rowCount, groupIds);

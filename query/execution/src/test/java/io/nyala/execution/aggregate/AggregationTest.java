@@ -7,6 +7,8 @@ import static io.nyala.execution.TestRows.joinRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.stream.LongStream;
+import java.math.BigDecimal;
 import io.nyala.execution.CollectingSink;
 import io.nyala.execution.QueryHandle;
 import io.nyala.execution.SpillMode;
@@ -103,7 +105,7 @@ class AggregationTest {
                         joinRows(group.getKey(), List.of((long) group.getValue().size())))
                 .toList();
 
-        assertSameRows(engine.runPlan(createThreeSteps(table, table.getOutputColumns(), calls), 1), expectedRows);
+        assertSameRows(engine.runPlan(createThreeSteps(engine, table, table.getOutputColumns(), calls), 1), expectedRows);
         PlanNode plan = new PlanNode.Aggregate(table, table.getOutputColumns(), calls, AggregateStep.SINGLE);
         CollectingSink sink = new CollectingSink(1);
         QueryHandle query = engine.getEngine()
@@ -138,6 +140,34 @@ class AggregationTest {
         assertThat(query.getStatistics().peakMemoryBytes()).isLessThan(128 << 20);
     }
 
+    /** The keys span so many pages that their bits wait in queues, of which some fill up and others are merged. */
+    @Test
+    void queuesTheBitsOfLargeBitmaps() {
+        assumeTrue(mode == SpillMode.IN_MEMORY);
+        for (int instanceCount : new int[] {1, 4}) {
+            PlanNode series = engine.createSeries(2_000_000);
+            Expression keyValue = series.getOutputColumns().getFirst();
+            List<String> operators = List.of("%", "*", "%");
+            long[] operands = {1_500_000, 7_368_787, 20_000_003};
+            for (int index = 0; index < operands.length; index++) {
+                keyValue = FunctionRegistry.resolveOperator(
+                        operators.get(index), List.of(keyValue, new Literal(operands[index], DataType.BIGINT)));
+            }
+            List<Column> keys = List.of(engine.createColumn(DataType.BIGINT));
+            PlanNode distinctKeys = new PlanNode.Aggregate(
+                    new PlanNode.Project(series, keys, List.of(keyValue)), keys, List.of(), AggregateStep.SINGLE);
+            List<AggregateCall> calls = List.of(engine.createCall("count"), engine.createCall("sum", keys.getFirst()));
+            long sum = LongStream.range(0, operands[0])
+                    .map(value -> value * operands[1] % operands[2])
+                    .sum();
+
+            assertSameRows(
+                    engine.runPlan(
+                            new PlanNode.Aggregate(distinctKeys, List.of(), calls, AggregateStep.SINGLE), instanceCount),
+                    List.of(createRow(operands[0], BigDecimal.valueOf(sum))));
+        }
+    }
+
     private List<Column> createKeyPair() {
         return List.of(engine.createColumn(DataType.BIGINT), engine.createColumn(DataType.BIGINT));
     }
@@ -146,7 +176,7 @@ class AggregationTest {
     void flushesFullTablesOfClusteredKeys() {
         for (int instanceCount : new int[] {1, 0}) {
             assertSameRows(
-                    engine.runPlan(countGroupsBySize(3_000_000, "/", 3), instanceCount),
+                    engine.runPlan(countGroupsBySize(engine, 3_000_000, "/", 3), instanceCount),
                     List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
         }
     }
@@ -155,12 +185,12 @@ class AggregationTest {
     void splitsPartitionsThatExceedTheCache() {
         assumeTrue(mode == SpillMode.IN_MEMORY);
         assertSameRows(
-                engine.runPlan(countGroupsBySize(7_500_000, "%", 7_000_000)),
+                engine.runPlan(countGroupsBySize(engine, 7_500_000, "%", 7_000_000)),
                 List.of(createRow(1L, 6_500_000L), createRow(2L, 500_000L)));
     }
 
     /** Groups a series by "value operator operand". */
-    private PlanNode countGroupsBySize(long rowCount, String operator, long operand) {
+    static PlanNode countGroupsBySize(TestEngine engine, long rowCount, String operator, long operand) {
         PlanNode series = engine.createSeries(rowCount);
         Expression keyValue = FunctionRegistry.resolveOperator(
                 operator, List.of(series.getOutputColumns().getFirst(), new Literal(operand, DataType.BIGINT)));
@@ -236,13 +266,13 @@ class AggregationTest {
         assertSameRows(
                 engine.runPlan(new PlanNode.Aggregate(table, keys, calls, AggregateStep.SINGLE), instanceCount),
                 expectedRows);
-        assertSameRows(engine.runPlan(createThreeSteps(table, keys, calls), instanceCount), expectedRows);
+        assertSameRows(engine.runPlan(createThreeSteps(engine, table, keys, calls), instanceCount), expectedRows);
         assertSameRows(
                 engine.runPlan(new PlanNode.Aggregate(table, keys, distinctCalls, AggregateStep.SINGLE), instanceCount),
                 expectedDistinctRows);
     }
 
-    private PlanNode createThreeSteps(PlanNode input, List<Column> keys, List<AggregateCall> calls) {
+    static PlanNode createThreeSteps(TestEngine engine, PlanNode input, List<Column> keys, List<AggregateCall> calls) {
         List<List<AggregateCall>> steps = List.of(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (AggregateCall call : calls) {
             List<DataType> stateTypes = FunctionRegistry.getAggregate(call.name(), Columns.getTypes(call.arguments()))
@@ -266,7 +296,7 @@ class AggregationTest {
         return new PlanNode.Aggregate(merge, keys, steps.get(2), AggregateStep.FINAL);
     }
 
-    private static AggregateCall modifyCall(AggregateCall call, @Nullable Column filter, boolean isDistinct) {
+    static AggregateCall modifyCall(AggregateCall call, @Nullable Column filter, boolean isDistinct) {
         return new AggregateCall(
                 call.name(), call.arguments(), filter, isDistinct, List.of(), List.of(), call.outputs());
     }

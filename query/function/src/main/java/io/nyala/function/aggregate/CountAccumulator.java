@@ -2,6 +2,8 @@ package io.nyala.function.aggregate;
 
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
+import io.nyala.function.StateFold;
+import java.util.List;
 import io.nyala.function.Accumulator;
 import io.nyala.function.column.Vectors;
 import io.nyala.vector.ConstantVector;
@@ -92,6 +94,11 @@ public final class CountAccumulator implements Accumulator, EntryAccumulator {
         return findNulls(arguments, rowCount) == null
                 ? new Vector[] {new ConstantVector(ONE, rowCount)}
                 : Accumulator.super.convertToStates(arguments, rowCount);
+    }
+
+    @Override
+    public List<StateFold> getStateFolds() {
+        return List.of(StateFold.COUNT);
     }
 
     @Override

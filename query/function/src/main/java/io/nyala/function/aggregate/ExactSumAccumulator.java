@@ -3,6 +3,7 @@ package io.nyala.function.aggregate;
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 import static java.util.Objects.requireNonNull;
 
+import io.nyala.function.StateFold;
 import io.nyala.function.AggregateFunction;
 import io.nyala.function.column.DictionaryCache;
 import io.nyala.function.column.Vectors;
@@ -114,6 +115,11 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
         return valueCounts == null
                 ? new Vector[] {sums}
                 : new Vector[] {sums, valueCounts.convertToStates(new Vector[] {sums}, rowCount)[0]};
+    }
+
+    @Override
+    public List<StateFold> getStateFolds() {
+        return isWide() ? List.of() : valueCounts == null ? List.of(StateFold.SUM) : List.of(StateFold.SUM, StateFold.COUNT);
     }
 
     @Override

@@ -2,6 +2,8 @@ package io.nyala.function.aggregate;
 
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
+import io.nyala.function.StateFold;
+import java.util.List;
 import io.nyala.function.column.EntryMapper;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
@@ -74,6 +76,11 @@ public final class LongFoldAccumulator extends StrictAccumulator implements Entr
     @Override
     public Vector[] convertToStates(Vector[] arguments, int rowCount) {
         return arguments;
+    }
+
+    @Override
+    public List<StateFold> getStateFolds() {
+        return isExtreme() && !isDouble ? List.of(operation == Operation.MIN ? StateFold.MIN : StateFold.MAX) : List.of();
     }
 
     @Override
