@@ -1,9 +1,9 @@
 package io.nyala.function;
 
-import java.util.List;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,14 +1,14 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.function.EvaluationContext;
-import io.nyala.function.StateFold;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
 import io.nyala.execution.pipeline.InputUse;
 import io.nyala.execution.pipeline.Source;
 import io.nyala.execution.pipeline.Sources;
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.EvaluationContext;
 import io.nyala.function.OrderDependence;
+import io.nyala.function.StateFold;
 import io.nyala.function.aggregate.CollectingAccumulator;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.registry.FunctionRegistry;
@@ -81,8 +81,11 @@ public final class AggregateLayout {
         List<StateFold> folds = new ArrayList<>();
         for (int index = 0; index < functions.size() && getKeyCount() > 0 && isMergeable(); index++) {
             AggregateCall call = node.calls().get(index);
-            List<StateFold> callFolds = functions.get(index).createAccumulator(context).getStateFolds();
-            if (callFolds.isEmpty() || (!readsStates() && (call.filter() != null || call.arguments().size() > 1))) {
+            List<StateFold> callFolds =
+                    functions.get(index).createAccumulator(context).getStateFolds();
+            if (callFolds.isEmpty()
+                    || (!readsStates()
+                            && (call.filter() != null || call.arguments().size() > 1))) {
                 return List.of();
             }
             folds.addAll(callFolds);

@@ -1,6 +1,5 @@
 package io.nyala.execution.aggregate;
 
-import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.batch.Columns;
@@ -19,6 +18,7 @@ import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -321,7 +321,9 @@ public final class Aggregation implements SinkFactory {
                 flushInput();
             }
             statePartitioner = statePartitioner == null ? createPartitioner(true) : statePartitioner;
-            for (int count = 0; !fullTables.isEmpty() && (isMemoryScarce || count < DRAINED_BATCHES_PER_STEP); count++) {
+            for (int count = 0;
+                    !fullTables.isEmpty() && (isMemoryScarce || count < DRAINED_BATCHES_PER_STEP);
+                    count++) {
                 context.checkCancellation();
                 Batch states = fullTables.element().getNextBatch();
                 if (states == null) {

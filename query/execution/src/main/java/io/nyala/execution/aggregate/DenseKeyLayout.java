@@ -1,7 +1,5 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.vector.VectorBuilder;
-import io.nyala.vector.RowRanges;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.memory.MemoryReservation;
@@ -9,7 +7,9 @@ import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.nyala.execution.aggregate;
 
-import java.util.Objects;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
@@ -15,6 +14,7 @@ import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

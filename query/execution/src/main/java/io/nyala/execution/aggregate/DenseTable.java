@@ -1,11 +1,11 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.batch.Columns;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.function.StateFold;
 import io.nyala.plan.AggregateCall;
-import io.nyala.execution.batch.Columns;
 import io.nyala.vector.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,11 +145,12 @@ final class DenseTable implements AutoCloseable {
     /** Defines the totals as DenseReader describes them. */
     private PlaneWriter createWriter(boolean readsStates) {
         List<FoldOperand> operands = new ArrayList<>();
-        
+
         int state = 0;
         for (int callIndex = 0; callIndex < layout.functions.size(); callIndex++) {
             AggregateCall call = layout.node.calls().get(callIndex);
-            int endState = state + layout.functions.get(callIndex).getStateTypes().size();
+            int endState =
+                    state + layout.functions.get(callIndex).getStateTypes().size();
             for (; state < endState; state++) {
                 StateFold fold = folds.get(state);
                 int column = readsStates

@@ -1,7 +1,7 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.Batch;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,9 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.vector.ArrayGather;
 import io.nyala.execution.batch.Batches;
 import io.nyala.function.StateFold;
 import io.nyala.function.column.Vectors;
+import io.nyala.vector.ArrayGather;
 import io.nyala.vector.Batch;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
@@ -59,7 +59,8 @@ final class FoldOperand {
         if (fold.isExtreme()) {
             return tryLoadKeys(values, nulls, indexes, vector instanceof FlatVector, rowCount);
         }
-        numbers = vector instanceof FlatVector && nulls == null ? values : gatherValues(values, nulls, indexes, rowCount);
+        numbers =
+                vector instanceof FlatVector && nulls == null ? values : gatherValues(values, nulls, indexes, rowCount);
         magnitudeBits = Vectors.countMagnitudeBits(numbers, rowCount);
         return true;
     }
@@ -87,7 +88,8 @@ final class FoldOperand {
         return result;
     }
 
-    private boolean tryLoadKeys(long[] values, boolean @Nullable [] nulls, int[] indexes, boolean isFlat, int rowCount) {
+    private boolean tryLoadKeys(
+            long[] values, boolean @Nullable [] nulls, int[] indexes, boolean isFlat, int rowCount) {
         long complementMask = fold == StateFold.MIN ? -1 : 0;
         for (int row = 0; !hasBase && row < rowCount; row++) {
             if (nulls == null || !nulls[indexes[row]]) {

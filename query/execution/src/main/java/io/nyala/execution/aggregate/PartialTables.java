@@ -1,9 +1,9 @@
 package io.nyala.execution.aggregate;
 
-import java.util.ArrayList;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 

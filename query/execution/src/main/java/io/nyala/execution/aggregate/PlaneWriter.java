@@ -136,11 +136,12 @@ final class PlaneWriter {
         }
         activePlanes = new ArrayList<>();
         for (IntArrayList operandIndexes : sumPlanes) {
-            activePlanes.add(createSumPlane(
-                    operandIndexes, activePlanes.isEmpty() ? rowCountTotals.toIntArray() : new int[0]));
+            activePlanes.add(
+                    createSumPlane(operandIndexes, activePlanes.isEmpty() ? rowCountTotals.toIntArray() : new int[0]));
         }
         for (FoldOperand operand : extremes) {
-            WordField field = new WordField(operand.fold, 0, Long.SIZE, operand.base, operand.totalIndexes.toIntArray());
+            WordField field =
+                    new WordField(operand.fold, 0, Long.SIZE, operand.base, operand.totalIndexes.toIntArray());
             activePlanes.add(new ActivePlane(new WordPlane(List.of(field), false, slotBits), List.of(operand)));
         }
         activePlanes.forEach(active -> planes.add(active.plane));

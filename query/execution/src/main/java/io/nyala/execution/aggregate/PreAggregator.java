@@ -1,12 +1,12 @@
 package io.nyala.execution.aggregate;
 
-import io.nyala.execution.pipeline.SupplierSource;
-import java.util.concurrent.atomic.AtomicLong;
 import io.nyala.execution.batch.Batches;
 import io.nyala.execution.hash.ArrayPolicy;
 import io.nyala.execution.hash.BitmapKeySet;
 import io.nyala.execution.pipeline.PlanNodeContext;
+import io.nyala.execution.pipeline.SupplierSource;
 import io.nyala.vector.Batch;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,6 @@ final class PreAggregator implements AutoCloseable {
     private static final long MAX_DENSE_RESULT_BYTES = 1 << 30;
     /** A DenseTable that has rejected a batch before it had this many rows is not followed by another. */
     private static final int MIN_DENSE_ROW_COUNT = 256 * 1024;
-
 
     /** One batch of sparse keys adds half as much to a bitmap. */
     private static final long MIN_BITMAP_LIMIT_BYTES = 2L * Batch.TARGET_ROW_COUNT * BitmapKeySet.PAGE_BYTES;
@@ -181,9 +180,7 @@ final class PreAggregator implements AutoCloseable {
             return null;
         }
         int groupCount = aggregator.getGroupCount();
-        if (mayUseBitmap
-                && groupCount >= context.scaleAggregationCount(SAMPLE_GROUP_COUNT)
-                && !aggregator.isFrozen()) {
+        if (mayUseBitmap && groupCount >= context.scaleAggregationCount(SAMPLE_GROUP_COUNT) && !aggregator.isFrozen()) {
             mayUseBitmap = false;
             if (Math.min(maxRetainedBytes, getInstanceShareBytes()) >= MIN_BITMAP_LIMIT_BYTES
                     && aggregator.tryConvertToBitmap(getMaxRetainedBytes() / 2)) {
@@ -344,7 +341,8 @@ final class PreAggregator implements AutoCloseable {
 
     /** The tables of many pipelines double at about the same time, which would pass the limit before any is flushed. */
     private long getInstanceShareBytes() {
-        return context.memory().getGrantLimitBytes() / Math.max(1, context.memory().getActiveInstanceCount());
+        return context.memory().getGrantLimitBytes()
+                / Math.max(1, context.memory().getActiveInstanceCount());
     }
 
     /** Collected rows do not shrink, so they leave while they are in the cache, once each state is long enough. */

@@ -57,7 +57,6 @@ final class WordPlane {
     private final int[] chunkPartitions = new int[CHUNK_SIZE];
     private long retainedBytes = DIRECTORY_BYTES;
     private int hotPartition;
-    
 
     private static final class Partition {
         /** An entry is an addend above MAX_SLOT_BITS bits of its slot. */
@@ -246,7 +245,6 @@ final class WordPlane {
         if (pages[partition] == null) {
             pages[partition] = new long[1 << slotBits];
             retainedBytes += (long) Long.BYTES << slotBits;
-            
         }
         List<long[]> blocks = getOrCreatePartition(partition).blocks;
         for (long[] block : blocks) {

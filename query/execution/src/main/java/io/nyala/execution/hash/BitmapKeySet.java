@@ -29,6 +29,13 @@ public final class BitmapKeySet {
 
     private static final int CHUNK_PAGE_COUNT = 1 << CHUNK_SHIFT;
     private static final int CHUNK_WORD_COUNT = CHUNK_PAGE_COUNT * PAGE_WORD_COUNT;
+    private static final int CHUNK_BIT_SHIFT = PAGE_SHIFT + CHUNK_SHIFT;
+
+    /** The bits of a batch that spans more pages wait in a queue per chunk, since most would miss the cache. */
+    private static final int MAX_CACHED_PAGE_COUNT = 2048;
+    /** A full queue has eight bits for each cache line of its chunk. */
+    private static final int QUEUE_SIZE = CHUNK_WORD_COUNT;
+
     private static final int UNCONDITIONAL_VALUE_COUNT = 4;
     private static final int MAX_COLUMN_COUNT = 4;
 
@@ -39,7 +46,13 @@ public final class BitmapKeySet {
     private final GroupTable pageTable;
     private final MemoryReservation reservation;
     private long[][] chunks = new long[0][];
+    /** For each chunk, bits that are yet to be set in it. */
+    private int[][] queues = new int[0][];
+
+    private int[] queueSizes = new int[0];
+    /** Counts each bit in queues as a key. */
     private long keyCount;
+
     private int[] pageIds = new int[0];
     private long[] scratchValues = new long[0];
     private int nextOutputPage;
@@ -53,7 +66,7 @@ public final class BitmapKeySet {
     /** Returns a set with the keys of table, charged to a child of parent, or null if they are too sparse or have other types. */
     public static @Nullable BitmapKeySet convertTable(
             GroupTable table, List<DataType> keyTypes, long maxBytes, MemoryReservation parent) {
-        if (keyTypes.size() > MAX_COLUMN_COUNT || !keyTypes.stream().allMatch(PackedGroupTable::canPack)) {
+        if (keyTypes.size() > MAX_COLUMN_COUNT || !keyTypes.stream().allMatch(GroupTable::hasIdenticalKeys)) {
             return null;
         }
         BitmapKeySet best = null;
@@ -82,6 +95,7 @@ public final class BitmapKeySet {
         return best;
     }
 
+    /** Returns an upper bound, which is exact while the set is small. */
     public long getKeyCount() {
         return keyCount;
     }
@@ -99,29 +113,81 @@ public final class BitmapKeySet {
         for (int row = 0; nulls != null && row < rowCount; row++) {
             bits[row] &= nulls[row] ? -PAGE_BIT_COUNT : -1;
         }
-        setBits(bits, retainClearBits(bits, rowCount));
+        if (spansManyPages(pages, rowCount)) {
+            enqueueBits(bits, rowCount);
+        } else {
+            setBits(bits, rowCount);
+        }
     }
 
-    /** The loop stores nothing to the pages, so its cache misses overlap, and frequent keys cause no dependent stores. */
-    private int retainClearBits(long[] bits, int bitCount) {
-        long[][] pageChunks = chunks;
-        int clearCount = 0;
-        for (int index = 0; index < bitCount; index++) {
-            long bit = bits[index];
-            bits[clearCount] = bit;
-            clearCount += (int) (~pageChunks[(int) (bit >>> (PAGE_SHIFT + CHUNK_SHIFT))][
-                                    (int) (bit >>> 6) & (CHUNK_WORD_COUNT - 1)]
-                            >>> bit)
-                    & 1;
+    private static boolean spansManyPages(int[] pages, int rowCount) {
+        int minPage = Integer.MAX_VALUE;
+        int maxPage = 0;
+        for (int row = 0; row < rowCount; row++) {
+            minPage = Math.min(minPage, pages[row]);
+            maxPage = Math.max(maxPage, pages[row]);
         }
-        return clearCount;
+        return maxPage - minPage > MAX_CACHED_PAGE_COUNT;
+    }
+
+    private void enqueueBits(long[] bits, int bitCount) {
+        while (queues.length < chunks.length) {
+            reservation.addBytes((long) QUEUE_SIZE * Integer.BYTES);
+            queues = Arrays.copyOf(queues, queues.length + 1);
+            queues[queues.length - 1] = new int[QUEUE_SIZE];
+            queueSizes = Arrays.copyOf(queueSizes, queues.length);
+        }
+        keyCount += bitCount;
+        for (int index = 0; (index = fillQueues(bits, index, bitCount)) < bitCount; ) {
+            drainQueue((int) (bits[index] >>> CHUNK_BIT_SHIFT));
+        }
+    }
+
+    /** Returns the first index whose queue is full, or endIndex. */
+    private int fillQueues(long[] bits, int firstIndex, int endIndex) {
+        int[][] chunkQueues = queues;
+        int[] sizes = queueSizes;
+        for (int index = firstIndex; index < endIndex; index++) {
+            int chunk = (int) (bits[index] >>> CHUNK_BIT_SHIFT);
+            int size = sizes[chunk];
+            if (size == QUEUE_SIZE) {
+                return index;
+            }
+            sizes[chunk] = size + 1;
+            chunkQueues[chunk][size] = (int) bits[index];
+        }
+        return endIndex;
+    }
+
+    private void drainQueue(int chunk) {
+        int size = chunk < queues.length ? queueSizes[chunk] : 0;
+        if (size == 0) {
+            return;
+        }
+        long[] words = chunks[chunk];
+        int[] queue = queues[chunk];
+        // The first count also loads the chunk in order, which the processor prefetches.
+        long oldCount = countBits(words);
+        for (int index = 0; index < size; index++) {
+            words[(queue[index] >>> 6) & (CHUNK_WORD_COUNT - 1)] |= 1L << queue[index];
+        }
+        keyCount += countBits(words) - oldCount - size;
+        queueSizes[chunk] = 0;
+    }
+
+    private static long countBits(long[] words) {
+        long bitCount = 0;
+        for (long word : words) {
+            bitCount += Long.bitCount(word);
+        }
+        return bitCount;
     }
 
     private void setBits(long[] bits, int bitCount) {
         long addedCount = 0;
         for (int index = 0; index < bitCount; index++) {
             long bit = bits[index];
-            long[] words = chunks[(int) (bit >>> (PAGE_SHIFT + CHUNK_SHIFT))];
+            long[] words = chunks[(int) (bit >>> CHUNK_BIT_SHIFT)];
             int wordIndex = (int) (bit >>> 6) & (CHUNK_WORD_COUNT - 1);
             addedCount += (~words[wordIndex] >>> bit) & 1;
             words[wordIndex] |= 1L << bit;
@@ -138,6 +204,7 @@ public final class BitmapKeySet {
         pageTable.assignGroups(other.pageTable.getKeys(0, pages.length), pages.length, pages);
         allocateChunks();
         for (int otherPage = 0; otherPage < pages.length; otherPage++) {
+            other.drainQueue(otherPage >>> CHUNK_SHIFT);
             long[] words = chunks[pages[otherPage] >>> CHUNK_SHIFT];
             for (int offset = 0, firstIndex = getFirstWordIndex(pages[otherPage]); offset < PAGE_WORD_COUNT; offset++) {
                 long addedBits = other.getWord(otherPage, offset) & ~words[firstIndex + offset];
@@ -153,6 +220,7 @@ public final class BitmapKeySet {
         int firstPage = nextOutputPage;
         int rowCount = 0;
         for (; nextOutputPage < pageTable.getGroupCount(); nextOutputPage++) {
+            drainQueue(nextOutputPage >>> CHUNK_SHIFT);
             int pageKeyCount = countKeys(nextOutputPage);
             if (rowCount > 0 && rowCount + pageKeyCount > Batch.TARGET_ROW_COUNT) {
                 break;

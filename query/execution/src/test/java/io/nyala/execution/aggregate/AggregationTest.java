@@ -7,8 +7,6 @@ import static io.nyala.execution.TestRows.joinRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.stream.LongStream;
-import java.math.BigDecimal;
 import io.nyala.execution.CollectingSink;
 import io.nyala.execution.QueryHandle;
 import io.nyala.execution.SpillMode;
@@ -25,6 +23,7 @@ import io.nyala.plan.PlanNode.AggregateStep;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.Values;
 import io.nyala.vector.type.DataType;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -105,7 +105,8 @@ class AggregationTest {
                         joinRows(group.getKey(), List.of((long) group.getValue().size())))
                 .toList();
 
-        assertSameRows(engine.runPlan(createThreeSteps(engine, table, table.getOutputColumns(), calls), 1), expectedRows);
+        assertSameRows(
+                engine.runPlan(createThreeSteps(engine, table, table.getOutputColumns(), calls), 1), expectedRows);
         PlanNode plan = new PlanNode.Aggregate(table, table.getOutputColumns(), calls, AggregateStep.SINGLE);
         CollectingSink sink = new CollectingSink(1);
         QueryHandle query = engine.getEngine()
@@ -163,7 +164,8 @@ class AggregationTest {
 
             assertSameRows(
                     engine.runPlan(
-                            new PlanNode.Aggregate(distinctKeys, List.of(), calls, AggregateStep.SINGLE), instanceCount),
+                            new PlanNode.Aggregate(distinctKeys, List.of(), calls, AggregateStep.SINGLE),
+                            instanceCount),
                     List.of(createRow(operands[0], BigDecimal.valueOf(sum))));
         }
     }

@@ -3,18 +3,18 @@ package io.nyala.execution.aggregate;
 import static io.nyala.execution.TestRows.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.nyala.execution.spill.DiskLimit;
-import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.execution.CollectingSink;
 import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.QueryHandle;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.spill.DiskLimit;
 import io.nyala.execution.spill.SpillConfig;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -81,8 +81,8 @@ class DenseAggregationTest {
             Generator key = new Generator(DataType.BIGINT, row -> row < 100 ? (long) row : 7L);
             Generator argument = new Generator(DataType.BIGINT, _ -> value);
             try (TestEngine engine = createEngine(1024, 1L << 30)) {
-                PlanNode table =
-                        createTable(engine, List.of(key, argument, argument, argument), magnitudeBits < 43 ? 9000 : 600_000);
+                PlanNode table = createTable(
+                        engine, List.of(key, argument, argument, argument), magnitudeBits < 43 ? 9000 : 600_000);
                 List<AggregateCall> calls = new ArrayList<>(List.of(engine.createCall("count")));
                 table.getOutputColumns().stream()
                         .skip(1)
@@ -159,8 +159,8 @@ class DenseAggregationTest {
     private static List<AggregateCall> createCalls(TestEngine engine, List<Column> arguments, Random random) {
         List<AggregateCall> calls = new ArrayList<>();
         for (int count = 1 + random.nextInt(4); count > 0; count--) {
-            String name = List.of("count", "count", "sum", "sum", "avg", "min", "max")
-                    .get(random.nextInt(7));
+            String name =
+                    List.of("count", "count", "sum", "sum", "avg", "min", "max").get(random.nextInt(7));
             calls.add(
                     name.equals("count") && random.nextBoolean()
                             ? engine.createCall(name)
@@ -172,12 +172,11 @@ class DenseAggregationTest {
     /** Uniform, skewed or ascending integers. They may wrap around, and late ones may lie far from the others. */
     private static Generator createMajorKey(int rowCount, Random random) {
         int size = 500 << random.nextInt(7);
-        IntToLongFunction offsets =
-                switch (random.nextInt(3)) {
-                    case 0 -> _ -> random.nextInt(size);
-                    case 1 -> _ -> (long) Math.pow(size, Math.pow(random.nextDouble(), 2));
-                    default -> row -> (long) row * size / rowCount;
-                };
+        IntToLongFunction offsets = switch (random.nextInt(3)) {
+            case 0 -> _ -> random.nextInt(size);
+            case 1 -> _ -> (long) Math.pow(size, Math.pow(random.nextDouble(), 2));
+            default -> row -> (long) row * size / rowCount;
+        };
         long base = BASES[random.nextInt(BASES.length)];
         IntFunction<@Nullable Object> values = addOutliers(
                 row -> base + offsets.applyAsLong(row),
@@ -190,15 +189,14 @@ class DenseAggregationTest {
     /** Few values, to which late rows may add neighbors. */
     private static Generator createMinorKey(int rowCount, Random random) {
         int size = 1 + random.nextInt(4);
-        IntFunction<@Nullable Object> indexes = addOutliers(
-                _ -> (long) random.nextInt(size), _ -> random.nextLong(-2, size + 2), rowCount, random);
-        Generator generator =
-                switch (random.nextInt(4)) {
-                    case 0 -> new Generator(DataType.INTEGER, indexes);
-                    case 1 -> new Generator(DataType.BIGINT, row -> (long) indexes.apply(row) * 3_600_000_000L);
-                    case 2 -> new Generator(DataType.TEXT, row -> "label " + indexes.apply(row));
-                    default -> new Generator(MONEY, row -> BigDecimal.valueOf((long) indexes.apply(row), 2));
-                };
+        IntFunction<@Nullable Object> indexes =
+                addOutliers(_ -> (long) random.nextInt(size), _ -> random.nextLong(-2, size + 2), rowCount, random);
+        Generator generator = switch (random.nextInt(4)) {
+            case 0 -> new Generator(DataType.INTEGER, indexes);
+            case 1 -> new Generator(DataType.BIGINT, row -> (long) indexes.apply(row) * 3_600_000_000L);
+            case 2 -> new Generator(DataType.TEXT, row -> "label " + indexes.apply(row));
+            default -> new Generator(MONEY, row -> BigDecimal.valueOf((long) indexes.apply(row), 2));
+        };
         return new Generator(generator.type, addNulls(generator.values, rowCount, random));
     }
 
@@ -206,17 +204,19 @@ class DenseAggregationTest {
         int shift = Long.SIZE - 1 - random.nextInt(32);
         long base = random.nextInt(8) == 0 ? BASES[random.nextInt(BASES.length)] : 0;
         IntFunction<@Nullable Object> longs = addOutliers(
-                _ -> base + (random.nextLong() >> shift), _ -> random.nextLong() >> random.nextInt(64), rowCount, random);
-        Generator generator =
-                switch (random.nextInt(3)) {
-                    case 0 -> new Generator(DataType.INTEGER, row -> (long) (int) (long) longs.apply(row));
-                    case 1 -> new Generator(DataType.BIGINT, longs);
-                    default ->
-                        new Generator(
-                                MONEY,
-                                row -> BigDecimal.valueOf((long) longs.apply(row), 2)
-                                        .multiply(BigDecimal.valueOf(row == 20_000 ? 1L << 50 : 1)));
-                };
+                _ -> base + (random.nextLong() >> shift),
+                _ -> random.nextLong() >> random.nextInt(64),
+                rowCount,
+                random);
+        Generator generator = switch (random.nextInt(3)) {
+            case 0 -> new Generator(DataType.INTEGER, row -> (long) (int) (long) longs.apply(row));
+            case 1 -> new Generator(DataType.BIGINT, longs);
+            default ->
+                new Generator(
+                        MONEY,
+                        row -> BigDecimal.valueOf((long) longs.apply(row), 2)
+                                .multiply(BigDecimal.valueOf(row == 20_000 ? 1L << 50 : 1)));
+        };
         return new Generator(generator.type, addNulls(generator.values, rowCount, random));
     }
 

@@ -2,9 +2,8 @@ package io.nyala.function.aggregate;
 
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
-import io.nyala.function.StateFold;
-import java.util.List;
 import io.nyala.function.Accumulator;
+import io.nyala.function.StateFold;
 import io.nyala.function.column.Vectors;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
@@ -12,6 +11,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows whose arguments, if there are any, are not NULL. */

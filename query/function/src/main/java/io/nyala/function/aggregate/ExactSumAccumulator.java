@@ -3,8 +3,8 @@ package io.nyala.function.aggregate;
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 import static java.util.Objects.requireNonNull;
 
-import io.nyala.function.StateFold;
 import io.nyala.function.AggregateFunction;
+import io.nyala.function.StateFold;
 import io.nyala.function.column.DictionaryCache;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.kernel.DecimalKernels;
@@ -119,7 +119,9 @@ public final class ExactSumAccumulator extends StrictAccumulator implements Entr
 
     @Override
     public List<StateFold> getStateFolds() {
-        return isWide() ? List.of() : valueCounts == null ? List.of(StateFold.SUM) : List.of(StateFold.SUM, StateFold.COUNT);
+        return isWide()
+                ? List.of()
+                : valueCounts == null ? List.of(StateFold.SUM) : List.of(StateFold.SUM, StateFold.COUNT);
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.nyala.function.aggregate;
 import static io.nyala.function.aggregate.EntryAccumulator.getEntry;
 
 import io.nyala.function.StateFold;
-import java.util.List;
 import io.nyala.function.column.EntryMapper;
 import io.nyala.function.column.Vectors;
 import io.nyala.function.number.Floats;
@@ -14,6 +13,7 @@ import io.nyala.vector.Vector;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +80,9 @@ public final class LongFoldAccumulator extends StrictAccumulator implements Entr
 
     @Override
     public List<StateFold> getStateFolds() {
-        return isExtreme() && !isDouble ? List.of(operation == Operation.MIN ? StateFold.MIN : StateFold.MAX) : List.of();
+        return isExtreme() && !isDouble
+                ? List.of(operation == Operation.MIN ? StateFold.MIN : StateFold.MAX)
+                : List.of();
     }
 
     @Override
