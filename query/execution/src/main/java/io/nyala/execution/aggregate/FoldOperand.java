@@ -113,7 +113,7 @@ final class FoldOperand {
             }
         } else {
             for (int row = 0; row < rowCount; row++) {
-                long mask = (nulls[indexes[row]] ? 1 : 0) - 1;
+                long mask = (nulls[indexes[row]] ? 1 : 0) - 1L;
                 long offset = (rowValues[row] ^ complementMask) - keyBase;
                 offsets[row] = offset & mask;
                 signs |= ((offset - 1) | (MAX_KEY_OFFSET - offset)) & mask;

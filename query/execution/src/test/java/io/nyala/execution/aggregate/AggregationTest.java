@@ -53,6 +53,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @EnumSource(SpillMode.class)
 class AggregationTest {
+    /** Keys at this distance get no DenseTable. */
+    private static final long SPARSE_KEY_STEP = 1_000_003;
+
     private final SpillMode mode;
     private final TestEngine engine;
 
@@ -174,28 +177,31 @@ class AggregationTest {
         return List.of(engine.createColumn(DataType.BIGINT), engine.createColumn(DataType.BIGINT));
     }
 
-    @Test
-    void flushesFullTablesOfClusteredKeys() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, SPARSE_KEY_STEP})
+    void flushesFullTablesOfClusteredKeys(long keyStep) {
         for (int instanceCount : new int[] {1, 0}) {
             assertSameRows(
-                    engine.runPlan(countGroupsBySize(engine, 3_000_000, "/", 3), instanceCount),
+                    engine.runPlan(countGroupsBySize(engine, 3_000_000, "/", 3, keyStep), instanceCount),
                     List.of(createRow(1L, 1L), createRow(2L, 1L), createRow(3L, 999_999L)));
         }
     }
 
-    @Test
-    void splitsPartitionsThatExceedTheCache() {
+    @ParameterizedTest
+    @ValueSource(longs = {1, SPARSE_KEY_STEP})
+    void splitsPartitionsThatExceedTheCache(long keyStep) {
         assumeTrue(mode == SpillMode.IN_MEMORY);
         assertSameRows(
-                engine.runPlan(countGroupsBySize(engine, 7_500_000, "%", 7_000_000)),
+                engine.runPlan(countGroupsBySize(engine, 7_500_000, "%", 7_000_000, keyStep)),
                 List.of(createRow(1L, 6_500_000L), createRow(2L, 500_000L)));
     }
 
-    /** Groups a series by "value operator operand". */
-    static PlanNode countGroupsBySize(TestEngine engine, long rowCount, String operator, long operand) {
+    /** Groups a series by "(value operator operand) * keyStep". */
+    static PlanNode countGroupsBySize(TestEngine engine, long rowCount, String operator, long operand, long keyStep) {
         PlanNode series = engine.createSeries(rowCount);
         Expression keyValue = FunctionRegistry.resolveOperator(
                 operator, List.of(series.getOutputColumns().getFirst(), new Literal(operand, DataType.BIGINT)));
+        keyValue = FunctionRegistry.resolveOperator("*", List.of(keyValue, new Literal(keyStep, DataType.BIGINT)));
         Column key = engine.createColumn(DataType.BIGINT);
         AggregateCall count = engine.createCall("count");
         PlanNode groups = new PlanNode.Aggregate(

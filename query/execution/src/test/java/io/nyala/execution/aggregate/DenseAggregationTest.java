@@ -96,7 +96,7 @@ class DenseAggregationTest {
     void flushesAtTheMemoryLimit() {
         int rowCount = 2_500_000;
         try (TestEngine engine = createEngine(1, 160 << 20)) {
-            PlanNode groups = AggregationTest.countGroupsBySize(engine, rowCount, "%", 2_000_000);
+            PlanNode groups = AggregationTest.countGroupsBySize(engine, rowCount, "%", 2_000_000, 1);
             CollectingSink sink = new CollectingSink(1);
             QueryHandle query = runPlan(engine, groups, 1, sink);
 
