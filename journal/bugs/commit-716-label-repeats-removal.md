@@ -23,3 +23,19 @@ Only the client knows which it means, and a new label is how it says so.
 `newTransactionUnderAUsedLabelIsAppliedOrRefused` shows the first two open cases, and is expected to fail. It cannot pass while the true repetitions in the table are skipped. The third case needs release 0.4, and has no test.
 
 **Cost.** One marker per label and table. A job that truncates a shared table with rows once per schema needs a label per schema.
+
+## Second fix: a repetition that cannot be a retry
+
+The first two cases above were called unfixable, because a true repetition sends the same bytes. It does not on the same connection: a client that has the acknowledgement has no reason to retry.
+`AcknowledgedLabels` keeps the labels that a session has acknowledged since its last `SET` or `RESET` of `load_label`. If the catalog skips a commit with one of them, the session fails it with 42710.
+
+| A job of `TRUNCATE` and a load starts again on its connection, after the load has failed | Result |
+|---|---|
+| Always refuse the `TRUNCATE` | Breaks a documented procedure |
+| Forget the acknowledged labels after any error | A queue job whose second run fails once, as with 40001, is then skipped at its retry |
+| **Forget them only if the failed transaction has a labelled statement that no acknowledged one had** | Chosen. A failure before that statement is recorded, as in planning, still gives 42710, whose hint names the remedy |
+
+**What remains.** A new transaction on another connection, or after another `SET`, is still skipped. That is how a retry looks.
+
+**Tests.** `LabelRepetitionTest.repetitionOfAnAcknowledgedTransactionNeedsAnotherSet` and `jobRestartsAfterTheFailureOfALaterStep` failed before. Over 50 older cases had imitated a retry on one connection under one `SET`.
+They now set the label again before each transaction (`renewLabel`), also where they expect 42710, so that the new refusal cannot stand in for the one that they test.

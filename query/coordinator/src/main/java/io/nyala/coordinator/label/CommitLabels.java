@@ -99,7 +99,7 @@ public final class CommitLabels {
         }
     }
 
-    private Stream<Change.RecordLabel> streamSkippingLabels() {
+    Stream<Change.RecordLabel> streamSkippingLabels() {
         return labels.stream().filter(LoadLabels::canSkipCommit);
     }
 

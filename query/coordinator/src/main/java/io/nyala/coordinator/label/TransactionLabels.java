@@ -474,7 +474,7 @@ public final class TransactionLabels {
                 .distinct();
     }
 
-    private Stream<WriteStatement> streamStatements() {
+    Stream<WriteStatement> streamStatements() {
         return Stream.concat(statements.stream(), Stream.ofNullable(currentStatement));
     }
 

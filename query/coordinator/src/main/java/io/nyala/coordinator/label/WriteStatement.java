@@ -1,5 +1,6 @@
 package io.nyala.coordinator.label;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
@@ -145,6 +146,18 @@ public final class WriteStatement {
             digestComputation.run();
         }
         digestComputation = null;
+    }
+
+    /** Returns a hash of the text of each of statements that has a label. The text of a plain load does not count. */
+    static List<Long> listKeys(Stream<WriteStatement> statements) {
+        return statements
+                .filter(statement -> !statement.label.isEmpty())
+                .map(statement -> {
+                    statement.finish();
+                    statement.stretchDigests();
+                    return statement.textDigest;
+                })
+                .toList();
     }
 
     /** Must precede a use of the digests in a label, which must not make guessing a password cheaper than its verifier. */

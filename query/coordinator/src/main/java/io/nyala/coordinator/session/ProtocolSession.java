@@ -153,12 +153,7 @@ public final class ProtocolSession implements ClientSession {
 
     @Override
     public void failTransaction() {
-        Transaction transaction = session.findTransaction();
-        if (transaction != null && transaction.isBlock()) {
-            transaction.markFailed();
-        } else {
-            session.rollbackTransaction();
-        }
+        session.failTransaction();
         finishRequest();
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.coordinator.session;
 
+import io.nyala.coordinator.label.AcknowledgedLabels;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -90,6 +91,7 @@ public final class Session implements QuerySession {
                 new CommitClients(channel, cancellation::checkNotCancelled),
                 settings,
                 temporarySchema,
+                new AcknowledgedLabels(settings),
                 services.auditLog());
     }
 
@@ -216,6 +218,7 @@ public final class Session implements QuerySession {
             rollbackTransaction();
             throw e;
         }
+        committer.acknowledgedLabels().recordSuccess(current.getLabels());
         context.finishStatement(null);
         current.getWriteQueryIds().forEach(queryId -> services.history().recordTransactionEnd(queryId, null));
         transaction = null;
@@ -288,10 +291,21 @@ public final class Session implements QuerySession {
         }
     }
 
+    /** A transaction block lasts until its ROLLBACK. */
+    void failTransaction() {
+        if (transaction != null && transaction.isBlock()) {
+            committer.acknowledgedLabels().recordFailure(transaction.getLabels());
+            transaction.markFailed();
+        } else {
+            rollbackTransaction();
+        }
+    }
+
     public void rollbackTransaction() {
         finishUncommittedStatement();
         if (transaction != null) {
             transaction.getWriteQueryIds().forEach(queryId -> services.history().recordTransactionEnd(queryId, null));
+            committer.acknowledgedLabels().recordFailure(transaction.getLabels());
             transaction.rollback();
             transaction = null;
         }

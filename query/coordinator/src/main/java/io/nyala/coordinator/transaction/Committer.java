@@ -1,5 +1,6 @@
 package io.nyala.coordinator.transaction;
 
+import io.nyala.coordinator.label.AcknowledgedLabels;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ActingRoles;
@@ -28,6 +29,7 @@ public record Committer(
         CommitClients clients,
         SessionSettings settings,
         TemporarySchema temporarySchema,
+        AcknowledgedLabels acknowledgedLabels,
         AuditLog auditLog) {
     /**
      * Returns nothing if there was nothing to commit. The caller must have flushed the row buffers.
@@ -122,6 +124,7 @@ public record Committer(
         if (result.duplicateLabel() && !labelChanges.isEmpty()) {
             labels.checkEffectsStand(catalogCalls.awaitSnapshot(result.version()));
         }
+        acknowledgedLabels.checkCommit(labels, result.duplicateLabel());
         return Optional.of(result);
     }
 

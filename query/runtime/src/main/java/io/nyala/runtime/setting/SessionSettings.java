@@ -52,6 +52,9 @@ public final class SessionSettings {
     @GuardedBy("this")
     private final Map<Setting, String> reportedValues = new EnumMap<>(Setting.class);
 
+    @GuardedBy("this")
+    private long labelAssignmentCount;
+
     private final Map<String, String> customResetValues;
     private volatile State state = new State(Map.of(), Map.of());
     private volatile Map.Entry<String, ZoneId> parsedZone = Map.entry("UTC", ZoneOffset.UTC);
@@ -142,6 +145,12 @@ public final class SessionSettings {
                 setting.getSqlName(),
                 parseValue(setting, text == null ? getResetValue(setting) : text),
                 isLocal || isTransactionMode);
+        labelAssignmentCount += setting == Setting.LOAD_LABEL ? 1 : 0;
+    }
+
+    /** Returns how often load_label has been set or reset, also to the value that it had. */
+    public synchronized long getLabelAssignmentCount() {
+        return labelAssignmentCount;
     }
 
     /** Whether name belongs to a setting that the user defines, which has a dot and holds any text. */
@@ -188,9 +197,11 @@ public final class SessionSettings {
                         .map(Setting::getSqlName)
                         .toList());
         state = new State(Map.copyOf(sessionValues), Map.copyOf(localValues));
+        labelAssignmentCount++;
     }
 
     public synchronized void resetAll() {
+        labelAssignmentCount++;
         state = new State(customResetValues, state.localValues());
     }
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.postgresql.core.TransactionState;
+import org.postgresql.core.BaseConnection;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
@@ -90,6 +92,14 @@ abstract class ClientTestBase {
         return LocalCluster.executeSql(target, sql).stream()
                 .map(row -> String.join("|", row))
                 .toList();
+    }
+
+    /** Outside a transaction, sets load_label of target to the value that it has, as a client does before a retry. */
+    static Connection renewLabel(Connection target) throws SQLException {
+        if (target.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE) {
+            query(target, "SELECT set_config('load_label', current_setting('load_label'), false)");
+        }
+        return target;
     }
 
     AbstractThrowableAssert<?, ? extends Throwable> assertFails(String sql, String expectedSqlState) {

@@ -23,7 +23,7 @@ class LabelEffectTest extends ClientTestBase {
     @BeforeEach
     void createObjects() throws SQLException {
         job = openConnection(1, Map.of("preferQueryMode", "simple"));
-        query(job, expandRole("""
+        query(renewLabel(job), expandRole("""
                 CREATE TABLE t (n int NOT NULL, salary int); INSERT INTO t VALUES (1, 90000);
                 CREATE TABLE u (n int, note text); CREATE ROLE @; CREATE ROLE @_group"""));
         query(job, "SET load_label = '" + schemaName + "'");
@@ -77,11 +77,11 @@ class LabelEffectTest extends ClientTestBase {
             DROP TABLE IF EXISTS v; INSERT INTO t VALUES (2) | DROP TABLE t; CREATE TABLE t (n int NOT NULL, salary int)
             """)
     void repetitionFailsAfterItsEffectWasUndone(String sql, String reversal) throws SQLException {
-        query(job, expandRole(sql));
-        query(job, expandRole(reversal));
+        query(renewLabel(job), expandRole(sql));
+        query(renewLabel(job), expandRole(reversal));
         List<String> expectedState = query(STATE_QUERY);
 
-        assertFails(job, expandRole(sql), "42710").hasMessageContaining("has changed since");
+        assertFails(renewLabel(job), expandRole(sql), "42710").hasMessageContaining("has changed since");
 
         assertThat(query(STATE_QUERY)).isEqualTo(expectedState);
     }
@@ -110,11 +110,11 @@ class LabelEffectTest extends ClientTestBase {
             ALTER TABLE u DROP IF EXISTS id; ALTER TABLE u ADD id int; CREATE INDEX i ON u (id) | INSERT INTO u VALUES (2)
             """)
     void repetitionIsSkippedAfterAnUnrelatedChange(String sql, String laterSql) throws SQLException {
-        query(job, expandRole(sql));
-        query(job, expandRole(laterSql));
+        query(renewLabel(job), expandRole(sql));
+        query(renewLabel(job), expandRole(laterSql));
         List<String> expectedState = query(STATE_QUERY);
 
-        query(job, expandRole(sql));
+        query(renewLabel(job), expandRole(sql));
 
         assertThat(query(STATE_QUERY)).isEqualTo(expectedState);
     }

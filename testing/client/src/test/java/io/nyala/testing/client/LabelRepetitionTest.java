@@ -89,25 +89,62 @@ class LabelRepetitionTest extends ClientTestBase {
         execute("DROP SCHEMA " + schemaName + "_work CASCADE");
     }
 
-    /** The client means the last transaction as a new one, so it must be applied or fail with 42710. */
     @ParameterizedTest
     @CsvSource({
         "INSERT INTO archive SELECT * FROM queue; DELETE FROM queue, false",
         "TRUNCATE queue, true",
+        "INSERT INTO archive VALUES (1); TRUNCATE queue, false",
     })
-    @KnownBug(id = "commit-716", failure = "the rows after the acknowledged removal")
-    void newTransactionUnderAUsedLabelIsAppliedOrRefused(String removal, boolean isInsertLabelled) throws SQLException {
+    void repetitionOfAnAcknowledgedTransactionNeedsAnotherSet(String removal, boolean isInsertLabelled)
+            throws SQLException {
         execute("CREATE TABLE queue AS SELECT 1 AS n; CREATE TABLE archive (n int)");
+        String setLabel = "SET load_label = '" + schemaName + "'";
         try (Connection labelled = openConnection(0, Map.of("preferQueryMode", "simple"))) {
-            query(labelled, "SET load_label = '" + schemaName + "'");
+            query(labelled, setLabel);
             query(labelled, removal);
             query(isInsertLabelled ? labelled : connection, "INSERT INTO queue VALUES (2)");
-            try {
-                query(labelled, removal);
-            } catch (SQLException e) {
-                assertThat(e.getSQLState()).isEqualTo("42710");
-                assertThat(query("TABLE queue")).containsExactly("2");
-                return;
+            assertFails(labelled, removal, "42710").hasMessageContaining("SET load_label");
+            assertFails(labelled, removal, "42710");
+
+            query(labelled, setLabel);
+            query(labelled, removal);
+            assertFails(labelled, removal, "42710");
+        }
+        assertThat(query("TABLE queue")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', ''", "BEGIN, ROLLBACK"})
+    void jobRestartsAfterTheFailureOfALaterStep(String begin, String rollback) throws SQLException {
+        execute("CREATE TABLE queue AS SELECT 1 AS n; CREATE TABLE source AS SELECT 0 AS n");
+        String load = "INSERT INTO queue SELECT 6 / n FROM source";
+        try (Connection labelled = openConnection(0, Map.of("preferQueryMode", "simple"))) {
+            query(labelled, "SET load_label = '" + schemaName + "'");
+            query(labelled, "TRUNCATE queue");
+            assertFails(labelled, begin + ";" + load, "22012");
+            query(labelled, rollback + ";SELECT 1");
+            execute("UPDATE source SET n = 2");
+            query(labelled, "TRUNCATE queue");
+            query(labelled, load);
+
+            // The failure of an acknowledged step shows no restart.
+            execute("UPDATE source SET n = 0");
+            assertFails(labelled, load, "22012");
+            assertFails(labelled, "TRUNCATE queue", "42710");
+        }
+        assertThat(query("TABLE queue")).containsExactly("3");
+    }
+
+    @Test
+    @KnownBug(id = "commit-716", failure = "the rows after the acknowledged removal")
+    void newTransactionAfterAnotherSetOfAUsedLabelIsApplied() throws SQLException {
+        execute("CREATE TABLE queue AS SELECT 1 AS n");
+        String setLabel = "SET load_label = '" + schemaName + "'";
+        try (Connection labelled = openConnection(0, Map.of())) {
+            for (int runIndex = 0; runIndex < 2; runIndex++) {
+                execute("INSERT INTO queue VALUES (2)");
+                query(labelled, setLabel);
+                query(labelled, "TRUNCATE queue");
             }
         }
         assertThat(query("TABLE queue"))

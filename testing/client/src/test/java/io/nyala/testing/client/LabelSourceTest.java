@@ -24,7 +24,7 @@ class LabelSourceTest extends ClientTestBase {
     @BeforeEach
     void createTarget() throws SQLException {
         labelled = openConnection(1, Map.of("preferQueryMode", "simple"));
-        query(labelled, "CREATE TABLE t (n int, v int); INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)");
+        query(renewLabel(labelled), "CREATE TABLE t (n int, v int); INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)");
         query(labelled, "SET load_label = 'monday'");
     }
 
@@ -42,14 +42,14 @@ class LabelSourceTest extends ClientTestBase {
         String sql = "UPDATE t SET v = v + (SELECT count(*) FROM joined WHERE v > %d)";
         for (int guess : List.of(6999, 7000, 6999, 7000)) {
             query(labelled, "SET load_label = '" + guess + "'");
-            query(labelled, sql.formatted(guess));
+            query(renewLabel(labelled), sql.formatted(guess));
         }
 
         execute("INSERT INTO s VALUES (3, 7000)");
 
         for (int guess : List.of(6999, 7000)) {
             query(labelled, "SET load_label = '" + guess + "'");
-            assertFails(labelled, sql.formatted(guess), "42710");
+            assertFails(renewLabel(labelled), sql.formatted(guess), "42710");
         }
     }
 
@@ -57,11 +57,11 @@ class LabelSourceTest extends ClientTestBase {
     void repetitionIgnoresTheRowsThatAPolicyOrItsReaderExcludes() throws SQLException {
         readSourceUnderPolicy("n < 3");
         String sql = "UPDATE t SET v = v + (SELECT count(*) FROM s WHERE v < 9)";
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
 
         execute("INSERT INTO s VALUES (2, 9), (3, 5)");
 
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         assertThat(query("SELECT v FROM t WHERE n = 1")).containsExactly("11");
     }
 
@@ -73,7 +73,7 @@ class LabelSourceTest extends ClientTestBase {
                 CREATE ROLE %1$s_reader;
                 GRANT USAGE ON SCHEMA %1$s TO PUBLIC;
                 GRANT ALL ON s, t TO PUBLIC""".formatted(schemaName, condition));
-        query(labelled, "SET ROLE " + schemaName + "_reader");
+        query(renewLabel(labelled), "SET ROLE " + schemaName + "_reader");
     }
 
     @ParameterizedTest
@@ -96,7 +96,7 @@ class LabelSourceTest extends ClientTestBase {
         for (String persistence : List.of("", "TEMP")) {
             runUnlabelled("CREATE " + persistence + " TABLE s AS SELECT 1 n, 5 v");
             query(labelled, "SET load_label = 'monday " + persistence + "'");
-            query(labelled, sql);
+            query(renewLabel(labelled), sql);
             List<String> expectedRows = query("SELECT * FROM t ORDER BY n, v");
 
             // The TRUNCATE of a new table is no repetition.
@@ -104,11 +104,11 @@ class LabelSourceTest extends ClientTestBase {
                     sql.endsWith("TRUNCATE s")
                             ? "INSERT INTO s VALUES (1, 5)"
                             : "DROP TABLE s; CREATE " + persistence + " TABLE s AS SELECT 1 n, 5 v");
-            query(labelled, sql);
+            query(renewLabel(labelled), sql);
             runUnlabelled("TRUNCATE s; INSERT INTO s VALUES (2, 5)");
-            assertFails(labelled, sql, "42710");
+            assertFails(renewLabel(labelled), sql, "42710");
 
-            assertThat(query(labelled, "SELECT * FROM s")).containsExactly("2|5");
+            assertThat(query(renewLabel(labelled), "SELECT * FROM s")).containsExactly("2|5");
             assertThat(query("SELECT * FROM t ORDER BY n, v")).isEqualTo(expectedRows);
             runUnlabelled("DROP TABLE s; TRUNCATE t; INSERT INTO t VALUES (1, 10), (2, 20), (3, 30)");
         }
@@ -129,11 +129,11 @@ class LabelSourceTest extends ClientTestBase {
             """)
     void changeThatTheStatementsDoNotReadOrHaveMadeIsARepetition(String sql, String change) throws SQLException {
         execute("CREATE TABLE s (n int, v int)", "INSERT INTO s VALUES (1, 5), (2, 0)");
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         List<String> expectedRows = query("SELECT * FROM t ORDER BY n, v");
         runUnlabelled(change);
 
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
 
         assertThat(query("SELECT * FROM t ORDER BY n, v")).isEqualTo(expectedRows);
     }
@@ -141,11 +141,11 @@ class LabelSourceTest extends ClientTestBase {
     @Test
     void otherDefinitionOfANestedViewIsAnError() throws SQLException {
         runUnlabelled("CREATE VIEW base AS SELECT 1 n, 5 v; CREATE VIEW s AS SELECT * FROM base");
-        query(labelled, MERGE);
-        query(labelled, MERGE);
+        query(renewLabel(labelled), MERGE);
+        query(renewLabel(labelled), MERGE);
         runUnlabelled("CREATE OR REPLACE VIEW base AS SELECT 2 n, 5 v");
 
-        assertFails(labelled, MERGE, "42710");
+        assertFails(renewLabel(labelled), MERGE, "42710");
     }
 
     @Test
@@ -165,12 +165,12 @@ class LabelSourceTest extends ClientTestBase {
                 "map(ARRAY['a'], ARRAY[2])",
                 "'2026-01-01Z'::timestamptz");
         runUnlabelled("CREATE TABLE s AS SELECT true x");
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         for (String value : values) {
             runUnlabelled("DROP TABLE s; CREATE TABLE s AS SELECT " + value + " x");
-            assertFails(labelled, "/* " + value + " */" + sql, "42710");
+            assertFails(renewLabel(labelled), "/* " + value + " */" + sql, "42710");
             query(labelled, "SET load_label = 'value " + values.indexOf(value) + "'");
-            query(labelled, sql);
+            query(renewLabel(labelled), sql);
         }
     }
 
@@ -178,7 +178,7 @@ class LabelSourceTest extends ClientTestBase {
     void filterThatFailsOnlyOnRowsWhichTheStatementSkipsDoesNotFailIt() throws SQLException {
         execute("TRUNCATE t", "CREATE TABLE s AS SELECT 1 n, 0 v");
 
-        query(labelled, "DELETE FROM t USING s WHERE t.n = s.n AND 1 / s.v = 1");
+        query(renewLabel(labelled), "DELETE FROM t USING s WHERE t.n = s.n AND 1 / s.v = 1");
 
         assertThat(query("SELECT has_load_label('t', 'monday')")).containsExactly("t");
     }
@@ -186,17 +186,17 @@ class LabelSourceTest extends ClientTestBase {
     @Test
     void preparedStatementInABlockIsComparedAfterARollbackToASavepoint() throws SQLException {
         execute("CREATE TABLE s AS SELECT 1 n, 5 v", "CREATE TABLE other AS SELECT 3 n");
-        query(labelled, "PREPARE upsert AS " + MERGE);
-        query(labelled, "BEGIN; SAVEPOINT a; DELETE FROM t USING other; ROLLBACK TO a; EXECUTE upsert; COMMIT");
+        query(renewLabel(labelled), "PREPARE upsert AS " + MERGE);
+        query(renewLabel(labelled), "BEGIN; SAVEPOINT a; DELETE FROM t USING other; ROLLBACK TO a; EXECUTE upsert; COMMIT");
         execute("UPDATE other SET n = 2");
-        query(labelled, "EXECUTE upsert");
+        query(renewLabel(labelled), "EXECUTE upsert");
         execute("UPDATE s SET v = 6");
 
-        assertFails(labelled, "EXECUTE upsert", "42710");
+        assertFails(renewLabel(labelled), "EXECUTE upsert", "42710");
         assertThat(query("SELECT v FROM t ORDER BY n")).containsExactly("15", "20", "30");
     }
 
     private void runUnlabelled(String sql) throws SQLException {
-        query(labelled, "SET LOCAL load_label = ''; " + sql);
+        query(renewLabel(labelled), "SET LOCAL load_label = ''; " + sql);
     }
 }

@@ -26,7 +26,7 @@ class LoadLabelTest extends ClientTestBase {
     @BeforeEach
     void createTables() throws SQLException {
         labelled = openConnection(1, Map.of("preferQueryMode", "simple"));
-        query(labelled, """
+        query(renewLabel(labelled), """
                 CREATE TABLE t (n int, part int) PARTITIONED BY (part); INSERT INTO t VALUES (1, 1), (2, 2);
                 CREATE TABLE u (n int, part int) PARTITIONED BY (part)""");
         query(labelled, "SET load_label = 'monday'");
@@ -52,9 +52,9 @@ class LoadLabelTest extends ClientTestBase {
             CREATE TEMP TABLE s AS SELECT 1 n; DELETE FROM t USING s WHERE t.n = s.n; DROP TABLE s | CREATE TEMP TABLE s AS SELECT 2 n; DELETE FROM t USING s WHERE t.n = s.n; DROP TABLE s
             """)
     void otherTransactionIsAnError(String first, String second) throws SQLException {
-        query(labelled, first);
+        query(renewLabel(labelled), first);
 
-        assertFails(labelled, second, "42710");
+        assertFails(renewLabel(labelled), second, "42710");
     }
 
     @ParameterizedTest
@@ -71,10 +71,10 @@ class LoadLabelTest extends ClientTestBase {
                 "DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 n, 1 part"
             })
     void repetitionSucceedsAndKeepsLaterRows(String sql) throws SQLException {
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         execute("INSERT INTO t VALUES (9, 3)");
 
-        query(labelled, "/* second attempt */ " + sql.replace("TRUNCATE t", "truncate TABLE " + schemaName + ".t"));
+        query(renewLabel(labelled), "/* second attempt */ " + sql.replace("TRUNCATE t", "truncate TABLE " + schemaName + ".t"));
 
         assertThat(query("SELECT count(*), has_load_label('t', 'monday') FROM t WHERE n = 9"))
                 .containsExactly("1|t");
@@ -89,9 +89,9 @@ class LoadLabelTest extends ClientTestBase {
             """)
     void otherValueIsAnError(String type, String first, String second) throws SQLException {
         execute("CREATE TABLE v (x " + type + ")");
-        query(labelled, "INSERT INTO v VALUES (" + first + ")");
+        query(renewLabel(labelled), "INSERT INTO v VALUES (" + first + ")");
 
-        assertFails(labelled, "INSERT INTO v VALUES (" + second + ")", "42710");
+        assertFails(renewLabel(labelled), "INSERT INTO v VALUES (" + second + ")", "42710");
     }
 
     @ParameterizedTest
@@ -107,9 +107,9 @@ class LoadLabelTest extends ClientTestBase {
             """)
     void sameValueAfterAWideningIsARepetition(String type, String widerType, String value) throws SQLException {
         execute("CREATE TABLE v (x " + type + ")");
-        query(labelled, "INSERT INTO v VALUES (" + value + ")");
+        query(renewLabel(labelled), "INSERT INTO v VALUES (" + value + ")");
         execute("ALTER TABLE v ALTER x TYPE " + widerType);
-        query(labelled, "INSERT INTO v VALUES (" + value + ")");
+        query(renewLabel(labelled), "INSERT INTO v VALUES (" + value + ")");
 
         assertThat(query("SELECT count(*) FROM v")).containsExactly("1");
     }
@@ -123,12 +123,12 @@ class LoadLabelTest extends ClientTestBase {
             })
     void loadOrRemovalIsARepetitionUnderOtherOutputSettings(String sql) throws SQLException {
         execute("CREATE TABLE v (at timestamptz, ratio float8, times timestamptz[]) PARTITIONED BY (at)");
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         execute("INSERT INTO v (at) VALUES ('2026-01-02 12:00+00')");
         List<String> expectedRows = query("TABLE v");
 
-        query(labelled, "SET TimeZone = 'Asia/Kolkata'; SET extra_float_digits = 2; SET DateStyle = 'ISO'");
-        query(labelled, sql);
+        query(renewLabel(labelled), "SET TimeZone = 'Asia/Kolkata'; SET extra_float_digits = 2; SET DateStyle = 'ISO'");
+        query(renewLabel(labelled), sql);
 
         assertThat(query("TABLE v")).containsExactlyInAnyOrderElementsOf(expectedRows);
     }
@@ -142,21 +142,21 @@ class LoadLabelTest extends ClientTestBase {
             })
     void sameTextWithAnotherMeaningInAnotherTimeZoneIsAnError(String sql) throws SQLException {
         execute("CREATE TABLE v (at timestamptz, n int) PARTITIONED BY (at)");
-        query(labelled, "SET TimeZone = 'Asia/Kolkata'");
-        query(labelled, sql);
-        query(labelled, "SET TimeZone = 'UTC'");
+        query(renewLabel(labelled), "SET TimeZone = 'Asia/Kolkata'");
+        query(renewLabel(labelled), sql);
+        query(renewLabel(labelled), "SET TimeZone = 'UTC'");
 
-        assertFails(labelled, sql, "42710");
+        assertFails(renewLabel(labelled), sql, "42710");
     }
 
     @Test
     void repetitionStillChangesTemporaryTables() throws SQLException {
-        query(labelled, "CREATE TEMP TABLE s (n int, part int)");
+        query(renewLabel(labelled), "CREATE TEMP TABLE s (n int, part int)");
         for (int executionCount = 1; executionCount <= 2; executionCount++) {
-            query(labelled, "INSERT INTO s VALUES (3, 1)");
-            query(labelled, "INSERT INTO u SELECT * FROM s; TRUNCATE s");
+            query(renewLabel(labelled), "INSERT INTO s VALUES (3, 1)");
+            query(renewLabel(labelled), "INSERT INTO u SELECT * FROM s; TRUNCATE s");
 
-            assertThat(query(labelled, "SELECT (SELECT count(*) FROM s), count(*) FROM u"))
+            assertThat(query(renewLabel(labelled), "SELECT (SELECT count(*) FROM s), count(*) FROM u"))
                     .containsExactly("0|1");
         }
     }
@@ -166,9 +166,9 @@ class LoadLabelTest extends ClientTestBase {
         String sql = "ALTER TABLE v IMPORT NEW FILES FROM '" + schemaName + "'";
         execute("CREATE TABLE v (n int)");
         writeSource(schemaName);
-        query(labelled, "TRUNCATE v; " + sql);
+        query(renewLabel(labelled), "TRUNCATE v; " + sql);
 
-        assertFails(labelled, "TRUNCATE v; " + sql, "42710");
+        assertFails(renewLabel(labelled), "TRUNCATE v; " + sql, "42710");
         query(labelled, "SET load_label = 'tuesday'; " + sql);
         assertThat(query("SELECT n, has_load_label('v', 'tuesday') FROM v")).containsExactly("5|f");
     }
@@ -177,11 +177,11 @@ class LoadLabelTest extends ClientTestBase {
     void repetitionIsRecognizedAfterTheSchemaOfItsRoleHasAppeared() throws SQLException {
         String roleName = schemaName + "_job";
         execute("CREATE ROLE " + roleName + " SUPERUSER");
-        query(labelled, "SET ROLE %s; SET search_path = \"$user\", %s".formatted(roleName, schemaName));
+        query(renewLabel(labelled), "SET ROLE %s; SET search_path = \"$user\", %s".formatted(roleName, schemaName));
         String sql = "CREATE SCHEMA IF NOT EXISTS " + roleName + "; TRUNCATE t";
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         execute("INSERT INTO t VALUES (9, 3)");
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
 
         assertThat(query("SELECT n FROM t")).containsExactly("9");
         execute("DROP SCHEMA " + roleName, "DROP ROLE " + roleName);
@@ -192,11 +192,11 @@ class LoadLabelTest extends ClientTestBase {
         String roleNames = "%1$s_a, %1$s_b".formatted(schemaName);
         for (String roleName : roleNames.split(", ", -1)) {
             execute("CREATE ROLE " + roleName + " SUPERUSER");
-            query(labelled, "SET ROLE " + roleName);
+            query(renewLabel(labelled), "SET ROLE " + roleName);
             query(
-                    labelled,
+                    renewLabel(labelled),
                     "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT SELECT ON TABLES TO PUBLIC".formatted(schemaName));
-            query(labelled, "CREATE TABLE %s (n int)".formatted(roleName));
+            query(renewLabel(labelled), "CREATE TABLE %s (n int)".formatted(roleName));
 
             assertThat(query("SELECT has_table_privilege('public', '%s', 'SELECT')".formatted(roleName)))
                     .containsExactly("t");
@@ -207,10 +207,10 @@ class LoadLabelTest extends ClientTestBase {
     void repeatedTruncateBesideASkippedCreationFromFilesKeepsLaterRows() throws IOException, SQLException {
         String sql = "CREATE TABLE IF NOT EXISTS v FROM FILES '" + schemaName + "'; TRUNCATE t";
         writeSource(schemaName);
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         execute("INSERT INTO t VALUES (9, 3)");
 
-        assertFails(labelled, sql, "42710");
+        assertFails(renewLabel(labelled), sql, "42710");
         assertThat(query("SELECT n FROM t")).containsExactly("9");
     }
 
@@ -220,18 +220,18 @@ class LoadLabelTest extends ClientTestBase {
         execute("CREATE TABLE v (n int)");
         writeSource(schemaName + "/a");
         writeSource(schemaName + "/b");
-        query(labelled, sql.formatted(schemaName + "/a"));
-        query(labelled, sql.formatted(schemaName + "/a"));
+        query(renewLabel(labelled), sql.formatted(schemaName + "/a"));
+        query(renewLabel(labelled), sql.formatted(schemaName + "/a"));
 
-        assertFails(labelled, sql.formatted(schemaName + "/b"), "42710");
+        assertFails(renewLabel(labelled), sql.formatted(schemaName + "/b"), "42710");
     }
 
     @Test
     void jobOfSeveralTransactionsIsAppliedOnce() throws SQLException {
         for (int executionCount = 1; executionCount <= 2; executionCount++) {
-            query(labelled, "ALTER TABLE t DROP PARTITION (part = 1)");
-            query(labelled, "ALTER TABLE t DROP PARTITION (part = 2)");
-            query(labelled, "INSERT INTO t VALUES (3, 1)");
+            query(renewLabel(labelled), "ALTER TABLE t DROP PARTITION (part = 1)");
+            query(renewLabel(labelled), "ALTER TABLE t DROP PARTITION (part = 2)");
+            query(renewLabel(labelled), "INSERT INTO t VALUES (3, 1)");
 
             assertThat(query("SELECT n FROM t")).containsExactly("3");
         }
@@ -239,18 +239,18 @@ class LoadLabelTest extends ClientTestBase {
 
     @Test
     void tableThatIsCreatedAgainCanBeLoadedAgain() throws SQLException {
-        query(labelled, "CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
-        query(labelled, "INSERT INTO v VALUES (1)");
+        query(renewLabel(labelled), "CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
+        query(renewLabel(labelled), "INSERT INTO v VALUES (1)");
         execute("DROP TABLE v");
-        query(labelled, "CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
+        query(renewLabel(labelled), "CREATE TABLE v (n int); INSERT INTO v VALUES (1)");
 
         assertThat(query("SELECT n FROM v")).containsExactly("1");
     }
 
     @Test
     void repeatedLoadOfMissingRowsSucceeds() throws SQLException {
-        query(labelled, "INSERT INTO u SELECT * FROM t EXCEPT SELECT * FROM u");
-        query(labelled, "INSERT INTO u SELECT * FROM t EXCEPT SELECT * FROM u");
+        query(renewLabel(labelled), "INSERT INTO u SELECT * FROM t EXCEPT SELECT * FROM u");
+        query(renewLabel(labelled), "INSERT INTO u SELECT * FROM t EXCEPT SELECT * FROM u");
 
         assertThat(query("SELECT count(*) FROM u")).containsExactly("2");
     }
@@ -259,9 +259,9 @@ class LoadLabelTest extends ClientTestBase {
     void sameStatementInAnotherSchemaIsApplied() throws SQLException {
         String otherSchema = schemaName + "_other";
         execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".t (n int)");
-        query(labelled, "DROP TABLE t");
-        query(labelled, "SET search_path = " + otherSchema);
-        query(labelled, "DROP TABLE t");
+        query(renewLabel(labelled), "DROP TABLE t");
+        query(renewLabel(labelled), "SET search_path = " + otherSchema);
+        query(renewLabel(labelled), "DROP TABLE t");
 
         execute("DROP SCHEMA " + otherSchema);
     }
@@ -277,14 +277,14 @@ class LoadLabelTest extends ClientTestBase {
     void repetitionUnderAnotherSearchPathWithTheSameTargetsIsNotApplied(
             String pattern, @Nullable String expectedSqlState) throws SQLException {
         String sql = pattern.replace("@", schemaName);
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
         execute("INSERT INTO t VALUES (9, 3); CREATE TABLE v AS SELECT 9 AS n");
-        query(labelled, "SET search_path = \"$user\", " + schemaName);
+        query(renewLabel(labelled), "SET search_path = \"$user\", " + schemaName);
 
         if (expectedSqlState == null) {
-            query(labelled, sql);
+            query(renewLabel(labelled), sql);
         } else {
-            assertFails(labelled, sql, expectedSqlState);
+            assertFails(renewLabel(labelled), sql, expectedSqlState);
         }
 
         assertThat(query("SELECT n FROM t JOIN v USING (n)")).containsExactly("9");
@@ -294,13 +294,13 @@ class LoadLabelTest extends ClientTestBase {
     @ValueSource(strings = {"@, public", "public, @"})
     void repetitionUnderAnotherSearchPathDoesNotDropWhatItHadSkipped(String searchPath) throws SQLException {
         String sql = "DROP TABLE IF EXISTS previous; ALTER TABLE t RENAME TO previous; ALTER TABLE u RENAME TO t";
-        query(labelled, "SET search_path = " + searchPath.replace("@", schemaName));
-        query(labelled, sql);
+        query(renewLabel(labelled), "SET search_path = " + searchPath.replace("@", schemaName));
+        query(renewLabel(labelled), sql);
         execute("CREATE TABLE u (n int)");
-        query(labelled, "SET search_path = " + schemaName);
+        query(renewLabel(labelled), "SET search_path = " + schemaName);
 
         try {
-            query(labelled, sql);
+            query(renewLabel(labelled), sql);
         } catch (SQLException e) {
             assertThat(e.getSQLState()).isEqualTo("42710");
         }
@@ -313,11 +313,11 @@ class LoadLabelTest extends ClientTestBase {
         String otherSchema = schemaName + "_other";
         String sql = "DROP TABLE IF EXISTS absent; ALTER TABLE t RENAME TO renamed";
         execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".t (n int)");
-        query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
-        query(labelled, sql);
-        query(labelled, "SET search_path = %s, %s".formatted(otherSchema, schemaName));
+        query(renewLabel(labelled), "SET search_path = %s, %s".formatted(schemaName, otherSchema));
+        query(renewLabel(labelled), sql);
+        query(renewLabel(labelled), "SET search_path = %s, %s".formatted(otherSchema, schemaName));
 
-        query(labelled, sql);
+        query(renewLabel(labelled), sql);
 
         assertThat(query("SELECT count(*) FROM " + otherSchema + ".renamed")).containsExactly("0");
         execute("DROP SCHEMA " + otherSchema + " CASCADE");
@@ -350,12 +350,12 @@ class LoadLabelTest extends ClientTestBase {
         String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"
                 .formatted(command);
         execute("CREATE SCHEMA " + otherSchema);
-        query(labelled, "SET search_path = " + firstPath.formatted(schemaName, otherSchema));
-        query(labelled, sql);
+        query(renewLabel(labelled), "SET search_path = " + firstPath.formatted(schemaName, otherSchema));
+        query(renewLabel(labelled), sql);
         execute("CREATE TABLE " + otherSchema + ".raw_rows (n int)");
-        query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
+        query(renewLabel(labelled), "SET search_path = %s, %s".formatted(schemaName, otherSchema));
 
-        assertFails(labelled, sql, "42710");
+        assertFails(renewLabel(labelled), sql, "42710");
         execute("DROP SCHEMA " + otherSchema + " CASCADE");
     }
 
@@ -374,11 +374,11 @@ class LoadLabelTest extends ClientTestBase {
             execute("CREATE TABLE @_a.live (n int); CREATE TABLE @_b.live (n int)".replace("@", schemaName));
             for (String searchPath : List.of(firstPath, secondPath)) {
                 execute("CREATE TABLE IF NOT EXISTS t (n int)");
-                query(labelled, "SET search_path = " + searchPath.replace("@", schemaName));
+                query(renewLabel(labelled), "SET search_path = " + searchPath.replace("@", schemaName));
                 if (executionCount == 1) {
-                    query(labelled, sql);
+                    query(renewLabel(labelled), sql);
                 } else {
-                    assertFails(labelled, sql, "42710").hasMessageContaining("has changed since");
+                    assertFails(renewLabel(labelled), sql, "42710").hasMessageContaining("has changed since");
                 }
             }
             execute("DROP TABLE @_a.%1$s, @_b.%1$s"
@@ -399,10 +399,10 @@ class LoadLabelTest extends ClientTestBase {
         String otherSchema = schemaName + "_other";
         String sql = "DROP TABLE IF EXISTS scratch; " + swap.replace("@", schemaName);
         execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".scratch (n int)");
-        query(labelled, sql);
-        query(labelled, "SET search_path = %s, %s".formatted(otherSchema, schemaName));
+        query(renewLabel(labelled), sql);
+        query(renewLabel(labelled), "SET search_path = %s, %s".formatted(otherSchema, schemaName));
 
-        assertFails(labelled, sql, "42710");
+        assertFails(renewLabel(labelled), sql, "42710");
         execute("DROP SCHEMA " + otherSchema + " CASCADE");
     }
 
@@ -412,10 +412,10 @@ class LoadLabelTest extends ClientTestBase {
                         + "ALTER SCHEMA @_b RENAME TO @_a; ALTER SCHEMA @_x RENAME TO @_b")
                 .replace("@", schemaName);
         execute("CREATE SCHEMA @_a; CREATE SCHEMA @_b; CREATE SCHEMA @_other".replace("@", schemaName));
-        query(labelled, sql);
-        query(labelled, "SET search_path = @_other, @".replace("@", schemaName));
+        query(renewLabel(labelled), sql);
+        query(renewLabel(labelled), "SET search_path = @_other, @".replace("@", schemaName));
 
-        assertFails(labelled, sql, "42710");
+        assertFails(renewLabel(labelled), sql, "42710");
         execute("DROP SCHEMA @_a, @_b, @_other".replace("@", schemaName));
     }
 
@@ -424,13 +424,13 @@ class LoadLabelTest extends ClientTestBase {
         String sql = "DROP TABLE IF EXISTS raw_rows; %1$s t RENAME TO x; %1$s u RENAME TO t; %1$s x RENAME TO u"
                 .formatted(command);
         execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".raw_rows (n int)");
-        query(labelled, "SET search_path = %s, %s".formatted(schemaName, otherSchema));
-        query(labelled, sql);
+        query(renewLabel(labelled), "SET search_path = %s, %s".formatted(schemaName, otherSchema));
+        query(renewLabel(labelled), sql);
         List<String> expectedIds = query("SELECT 't'::regclass::oid");
-        query(labelled, "SET search_path = " + searchPath.formatted(schemaName, otherSchema));
+        query(renewLabel(labelled), "SET search_path = " + searchPath.formatted(schemaName, otherSchema));
 
         try {
-            query(labelled, sql);
+            query(renewLabel(labelled), sql);
         } catch (SQLException e) {
             assertThat(e.getSQLState()).isEqualTo("42710");
         }
@@ -444,12 +444,12 @@ class LoadLabelTest extends ClientTestBase {
         String otherSchema = schemaName + "_other";
         String sql = "CREATE OR REPLACE VIEW " + schemaName + ".v AS SELECT n FROM t";
         execute("CREATE SCHEMA " + otherSchema, "CREATE TABLE " + otherSchema + ".t (n int)");
-        query(labelled, "DROP TABLE IF EXISTS absent");
-        query(labelled, sql);
-        query(labelled, "SET search_path = " + otherSchema);
+        query(renewLabel(labelled), "DROP TABLE IF EXISTS absent");
+        query(renewLabel(labelled), sql);
+        query(renewLabel(labelled), "SET search_path = " + otherSchema);
 
-        query(labelled, "DROP TABLE IF EXISTS absent");
-        assertFails(labelled, sql, "42710");
+        query(renewLabel(labelled), "DROP TABLE IF EXISTS absent");
+        assertFails(renewLabel(labelled), sql, "42710");
         execute("DROP SCHEMA " + otherSchema + " CASCADE");
     }
 

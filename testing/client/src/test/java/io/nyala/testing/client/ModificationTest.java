@@ -152,6 +152,7 @@ class ModificationTest extends ClientTestBase {
     void aLoadLabelMakesAnUpdateRepeatable() throws SQLException {
         execute("SET load_label = 'once'");
         assertThat(countChanges("UPDATE t SET id = id + 10")).isEqualTo(5);
+        renewLabel(connection);
         assertThat(countChanges("UPDATE t SET id = id + 10")).isZero();
         assertThat(query("SELECT min(id) FROM t")).containsExactly("11");
     }

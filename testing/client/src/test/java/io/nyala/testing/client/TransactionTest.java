@@ -255,13 +255,13 @@ class TransactionTest extends ClientTestBase {
                 "INSERT INTO t VALUES (1, 1), (2, 2), (NULL, 2)",
                 "ALTER TABLE t ADD COLUMN m int");
 
-        try (Statement statement = connection.createStatement()) {
+        try (Statement statement = renewLabel(connection).createStatement()) {
             assertThat(statement.executeUpdate(
                             "INSERT INTO t SELECT nullif(n, 3), least(n, 2) FROM generate_series(3, 1, -1) n"))
                     .isZero();
             assertThat((Throwable) statement.getWarnings()).hasMessageContaining("already been committed");
         }
-        assertThat(connection
+        assertThat(renewLabel(connection)
                         .unwrap(PGConnection.class)
                         .getCopyAPI()
                         .copyIn("COPY t FROM STDIN (FORMAT csv)", new StringReader("2,2,\n,2,\n1,1,\n")))
@@ -275,7 +275,7 @@ class TransactionTest extends ClientTestBase {
     void repeatedLabelWithOtherRowsIsAnError(String rows) throws SQLException {
         execute("SET load_label = 'monday'", "INSERT INTO t VALUES (1, 1), (2, 2)");
 
-        assertFails("INSERT INTO t VALUES " + rows, "42710");
+        assertFails(renewLabel(connection), "INSERT INTO t VALUES " + rows, "42710");
 
         assertThat(query("SELECT * FROM t ORDER BY n")).containsExactly("1|1", "2|2");
     }
