@@ -74,3 +74,12 @@ The record is written to each of three directories that the replica can write: t
 **What remains.** All records are lost with the data, as in an image of the whole machine or a container without other volumes, or the password file is written anew at each start. Every byte that the replica can read is then as at the first start.
 
 **Test.** `FirstStartTest.forgottenBootstrapStartsNoSecondClusterOnEmptyDisks` fails without the check; `CatalogNodeTest` has each directory and the valid starts. The original script exits with 0. One earlier run of it timed out in its set-up, beside a rebuild.
+
+## Fifth fix: the count is required
+
+No default of `bootstrap-workers` is right, so `bootstrap` now requires it. An empty replica without it exits and names the setting. A replica with a catalog only ignores `bootstrap`, since otherwise
+a leftover setting would stop an existing cluster at its upgrade. `nyala cluster` sets the count by itself. A restore's token still needs one worker, unless the count is set.
+
+**What remains.** A cluster of one worker, a count that is too low, or as many empty workers as the count.
+
+**Test.** `FirstStartTest.bootstrapWithoutTheNumberOfWorkersCreatesNoCluster`.

@@ -208,7 +208,11 @@ class Cluster:
                 "tls-authority-file": self.get_authority_path(),
             }
         if node.role == "catalog" and name not in self._processes:
-            settings |= {"bootstrap": "true", "admin-password-file": self.directory / "admin-password"}
+            settings |= {
+                "bootstrap": "true",
+                "bootstrap-workers": len(self.list_names("worker")),
+                "admin-password-file": self.directory / "admin-password",
+            }
         config_path = self.directory / "run" / f"{name}.conf"
         config_path.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
         heap_size = "600m" if node.role == "worker" else "400m"

@@ -1,5 +1,7 @@
 package io.nyala.daemon;
 
+import io.nyala.common.SqlState;
+import io.nyala.common.NyalaException;
 import io.nyala.catalog.CatalogServer;
 import io.nyala.catalog.context.CatalogConfig;
 import io.nyala.common.BootTime;
@@ -42,7 +44,7 @@ final class CatalogNode implements Node {
                 dataDirectory,
                 settings.findValue(DaemonSetting.ADMIN_PASSWORD_FILE).orElse(null),
                 System.getenv("RUNTIME_DIRECTORY"));
-        boolean isBootstrap = isBootstrapPermitted(settings) && !bootstrapRecord.isPermitUsed();
+        boolean isBootstrap = isBootstrapPermitted(settings) && !bootstrapRecord.isPermitUsed() && checkWorkerCount(settings, catalogDirectory);
         if (isBootstrap && CatalogServer.canBootstrap(catalogDirectory)) {
             String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(
@@ -59,7 +61,7 @@ final class CatalogNode implements Node {
                 settings.getValue(DaemonSetting.WRITE_TIMEOUT),
                 defaults.snapshotEntryCount(),
                 defaults.snapshotApplyTime(),
-                settings.getValue(DaemonSetting.BOOTSTRAP_WORKERS));
+                settings.findValue(DaemonSetting.BOOTSTRAP_WORKERS).orElse(1));
         server = context.addResource(CatalogServer.start(config, transport, isBootstrap));
         if (settings.getValue(DaemonSetting.BOOTSTRAP)) {
             server.waitForFirstStart()
@@ -85,6 +87,23 @@ final class CatalogNode implements Node {
         LOG.warn(
                 "Ignoring bootstrap in {}, which was last modified before this machine booted. Remove the setting or, only if the cluster has never served, touch the file and restart",
                 file);
+        return false;
+    }
+
+    /**
+     * Returns whether bootstrap comes with a number of workers, and throws if an empty replica lacks it. A replica with a
+     * catalog must start, since an earlier release allowed a leftover bootstrap without that number.
+     */
+    private static boolean checkWorkerCount(Settings settings, Path catalogDirectory) throws IOException {
+        if (settings.findValue(DaemonSetting.BOOTSTRAP_WORKERS).isPresent()) {
+            return true;
+        }
+        String message = "bootstrap requires bootstrap-workers, the number of the cluster's workers."
+                + " If the cluster has served before, remove bootstrap instead";
+        if (CatalogServer.canBootstrap(catalogDirectory)) {
+            throw new NyalaException(SqlState.CONFIG_FILE_ERROR, message);
+        }
+        LOG.warn("Ignoring the setting: {}", message);
         return false;
     }
 

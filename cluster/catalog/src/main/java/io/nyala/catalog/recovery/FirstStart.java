@@ -18,7 +18,7 @@ import java.util.Set;
  */
 final class FirstStart {
     static final String PERMIT_DESCRIPTION =
-            "the setting bootstrap, as a flag or in a configuration file that was modified since the machine booted,"
+            "the setting bootstrap and its bootstrap-workers, as a flag or in a configuration file that was modified since the machine booted,"
                     + " and with an admin-password-file that was written since the last first start";
     static final RecoveryStatus NO_PERMIT_STATUS = RecoveryStatus.newBuilder()
             .setReason(

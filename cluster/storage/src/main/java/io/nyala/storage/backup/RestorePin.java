@@ -65,14 +65,22 @@ public final class RestorePin {
                 .getBytes(StandardCharsets.UTF_8);
     }
 
-    /** Deletes the pin that savePath stored, if any, once isComplete. It uses its own thread, since a mount may block. */
+    /** Deletes the pin that savePath stored, if any, once isComplete. A copy leaves the pin to its original. It uses its own thread, since a mount may block. */
     public static Registration startRelease(Path catalogDataDirectory, BooleanSupplier isComplete) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
         Path pin = PathFile.readPath(file).orElse(null);
         if (pin == null) {
             return () -> {};
         }
-        return Thread.ofPlatform().daemon().name("restore-pin").start(() -> releasePin(file, pin, isComplete))
+        // Releases before 0.6 stored no origin.
+        boolean isOwner = !FileLookups.exists(file.resolveSibling(ORIGIN_FILE_NAME)) || isOriginal(file);
+        if (!isOwner) {
+            LOG.warn(
+                    "{} was copied or moved after the restore, so {} stays for the original. If there is none, delete it when the restore is complete",
+                    catalogDataDirectory,
+                    pin);
+        }
+        return Thread.ofPlatform().daemon().name("restore-pin").start(() -> releasePin(file, pin, isOwner, isComplete))
                 ::interrupt;
     }
 
@@ -80,22 +88,27 @@ public final class RestorePin {
     public static void abandonPin(Path catalogDataDirectory) throws IOException {
         Path file = catalogDataDirectory.resolve(FILE_NAME);
         Path pin = PathFile.readPath(file).orElse(null);
-        Path origin = file.resolveSibling(ORIGIN_FILE_NAME);
-        if (pin != null
-                && FileLookups.exists(origin)
-                && Arrays.equals(Files.readAllBytes(origin), readIdentity(file))) {
-            releasePin(file, pin, () -> true);
+        if (pin != null && isOriginal(file)) {
+            releasePin(file, pin, true, () -> true);
         }
     }
 
-    private static void releasePin(Path file, Path pin, BooleanSupplier isComplete) {
+    private static boolean isOriginal(Path file) throws IOException {
+        Path origin = file.resolveSibling(ORIGIN_FILE_NAME);
+        return FileLookups.exists(origin) && Arrays.equals(Files.readAllBytes(origin), readIdentity(file));
+    }
+
+    private static void releasePin(Path file, Path pin, boolean isOwner, BooleanSupplier isComplete) {
         try {
             while (!isComplete.getAsBoolean()) {
                 Thread.sleep(POLL_INTERVAL);
             }
-            Files.deleteIfExists(pin);
-            Files.deleteIfExists(file.resolveSibling(ORIGIN_FILE_NAME));
+            if (isOwner) {
+                Files.deleteIfExists(pin);
+            }
+            // Without the origin, a copy would pass for the owner after a crash.
             Files.delete(file);
+            Files.deleteIfExists(file.resolveSibling(ORIGIN_FILE_NAME));
         } catch (IOException e) {
             LOG.warn(
                     "The restore is complete, but {} cannot be deleted; the next start tries again: {}",

@@ -2,6 +2,8 @@ package io.nyala.storage.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.List;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -29,7 +31,8 @@ class RestorePinTest {
     }
 
     @Test
-    void onlyTheOriginalDirectoryAbandonsItsPin() throws IOException {
+    @Timeout(60)
+    void onlyTheOriginalDirectoryDeletesItsPin() throws IOException, InterruptedException {
         Path pin = Files.createFile(directory.resolve("pin"));
         Path original = Files.createDirectory(directory.resolve("original"));
         RestorePin.savePath(original, pin);
@@ -47,6 +50,12 @@ class RestorePinTest {
         RestorePin.abandonPin(copy);
         RestorePin.abandonPin(linkedCopy);
         RestorePin.abandonPin(symbolicCopy);
+        for (Path startedCopy : List.of(copy, linkedCopy, symbolicCopy)) {
+            RestorePin.startRelease(startedCopy, () -> true);
+            while (Files.exists(startedCopy.resolve("restore-pin"))) {
+                Thread.sleep(10);
+            }
+        }
         assertThat(pin).exists();
 
         RestorePin.abandonPin(original);

@@ -178,6 +178,13 @@ public final class ClusterDirectory {
         // Workers that share a machine would warm up on each other's processors.
         values.put(DaemonSetting.WARM_UP_ROUNDS, 1);
         values.put(DaemonSetting.BOOTSTRAP, !spec.bootstrapped());
+        if (!spec.bootstrapped()) {
+            values.put(
+                    DaemonSetting.BOOTSTRAP_WORKERS,
+                    spec.nodes().stream()
+                            .filter(other -> other.role() == NodeRole.WORKER)
+                            .count());
+        }
         values.put(DaemonSetting.ADMIN_PASSWORD_FILE, getAdminPasswordFile());
         Map<String, Object> lines = new LinkedHashMap<>();
         values.forEach((setting, value) -> {

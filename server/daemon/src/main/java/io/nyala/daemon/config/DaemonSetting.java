@@ -122,9 +122,9 @@ public record DaemonSetting<T>(
             "bootstrap-workers",
             "COUNT",
             ValueParsers.createIntegerParser(1, Integer.MAX_VALUE),
-            "1",
+            null,
             EnumSet.of(CATALOG),
-            "The number of workers that must run before a new cluster first serves. A first start that is repeated by mistake then waits for a worker that has the cluster's metadata, unless that many are empty.");
+            "The number of workers that must run before a new cluster first serves. Required with bootstrap; a restore otherwise waits for one. A first start that is repeated by mistake then waits for a worker that has the cluster's metadata, unless that many are empty.");
     public static final DaemonSetting<Path> ADMIN_PASSWORD_FILE = definePath(
             "admin-password-file",
             "FILE",

@@ -2,6 +2,7 @@ package io.nyala.testing.fault.storage;
 
 import static io.nyala.testing.harness.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.CommandRun;
 import io.nyala.testing.harness.LocalCluster;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The first start of a cluster that was restored as a new one, and the later return of its catalog's first disk. */
 @Timeout(300)
 class FirstStartTest {
+    private static final Map<String, String> BOOTSTRAP_SETTINGS = Map.of("bootstrap", "true", "bootstrap-workers", "1");
+
     @Test
     void restoredCatalogDiskStartsANewClusterOnlyOnce(@TempDir Path directory) throws Exception {
         Backups backups = new Backups(directory.resolve("backup"));
@@ -51,7 +54,7 @@ class FirstStartTest {
 
     @Test
     void forgottenBootstrapStartsNoSecondClusterOnEmptyDisks(@TempDir Path directory) throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(directory, 2, Map.of("bootstrap", "true"))) {
+        try (StorageCluster cluster = StorageCluster.start(directory, 2, BOOTSTRAP_SETTINGS)) {
             LocalCluster nodes = cluster.nodes();
             cluster.query("CREATE TABLE shipments (id) AS VALUES (1), (2)");
             waitUntil(
@@ -67,7 +70,7 @@ class FirstStartTest {
     @Test
     void touchOfThePasswordFileCreatesAClusterAfterAStartThatIgnoredBootstrap(@TempDir Path directory)
             throws Exception {
-        try (StorageCluster cluster = StorageCluster.start(directory, 1, Map.of("bootstrap", "true"))) {
+        try (StorageCluster cluster = StorageCluster.start(directory, 1, BOOTSTRAP_SETTINGS)) {
             LocalCluster nodes = cluster.nodes();
             waitUntil(
                     "the catalog records the first start",
@@ -85,6 +88,24 @@ class FirstStartTest {
 
             cluster.query("CREATE TABLE shipments AS SELECT 1 AS id");
             assertThat(cluster.query("TABLE shipments")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void bootstrapWithoutTheNumberOfWorkersCreatesNoCluster(@TempDir Path directory) throws Exception {
+        try (StorageCluster cluster = StorageCluster.start(directory, 1, Map.of("bootstrap", "true"))) {
+            LocalCluster nodes = cluster.nodes();
+            cluster.query("CREATE TABLE shipments AS SELECT 1 AS id");
+            nodes.killAllNodes();
+            Files.setLastModifiedTime(directory.resolve("admin-password"), FileTime.from(Instant.now()));
+            nodes.startAllNodes();
+            assertThat(cluster.query("TABLE shipments")).containsExactly("1");
+
+            nodes.killAllNodes();
+            nodes.wipeDisk("catalog-1");
+            Files.setLastModifiedTime(directory.resolve("admin-password"), FileTime.from(Instant.now()));
+            assertThatThrownBy(() -> nodes.startNodes("catalog-1"))
+                    .hasMessageContaining("bootstrap requires bootstrap-workers");
         }
     }
 
