@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import struct
 import threading
 import unittest
 import uuid
@@ -41,6 +42,14 @@ class PsycopgTest(unittest.TestCase):
             sql = "SELECT " + ", ".join([placeholder] * len(VALUES))
             row = self.connection.execute(sql, VALUES, binary=is_binary).fetchone()
             self.assertEqual(row, VALUES)
+
+    def test_catalog_vector_has_its_type_in_both_formats(self):
+        self.connection.execute("CREATE TABLE keyed (a int, b int, PRIMARY KEY (b, a))")
+        sql = "SELECT indkey FROM pg_index WHERE indrelid = 'keyed'::regclass"
+        header = struct.pack(">5i", 1, 0, 21, 2, 0)
+        for is_binary, expected_bytes in ((False, b"2 1"), (True, header + struct.pack(">ihih", 2, 2, 2, 1))):
+            result = self.connection.execute(sql, binary=is_binary).pgresult
+            self.assertEqual((result.ftype(0), result.get_value(0, 0)), (22, expected_bytes))
 
     def test_pipelined_inserts_become_one_file(self):
         self.connection.execute("CREATE TABLE pipelined (n int, note text)")

@@ -6,6 +6,7 @@ import io.nyala.analyzer.context.ChangedRows;
 import io.nyala.analyzer.context.SqlFunction;
 import io.nyala.analyzer.context.ViewBindings;
 import io.nyala.analyzer.expression.AsOfBinder;
+import io.nyala.analyzer.expression.CatalogVectors;
 import io.nyala.analyzer.expression.ExpressionBinder;
 import io.nyala.analyzer.expression.SqlFunctionBinder;
 import io.nyala.analyzer.query.GainedRowFields;
@@ -51,11 +52,14 @@ public final class Analyzer {
 
     /** Checks the SELECT privilege on every relation. No result column has the type UNKNOWN. */
     public AnalyzedQuery analyzeQuery(Query query) {
+        return runAnalysis(createLiteralBinder(), scope -> QueryAnalyzer.analyzeQuery(scope, query));
+    }
+
+    /** Like analyzeQuery, for the rows of a new table, which stores int2vector and oidvector as text. */
+    public AnalyzedQuery analyzeTableSource(Query query) {
         return runAnalysis(
                 createLiteralBinder(),
-                scope -> scope.state()
-                        .getCatalogVectors()
-                        .formatOutputs(scope, QueryAnalyzer.analyzeQuery(scope, query)));
+                scope -> CatalogVectors.formatOutputs(scope, QueryAnalyzer.analyzeQuery(scope, query)));
     }
 
     /** The query of a view, and what to store with its text. */
@@ -145,7 +149,10 @@ public final class Analyzer {
     private static List<ViewColumnType> listColumnTypes(StatementState state, QueryPlan plan) {
         return plan.getColumns().stream()
                 .map(column -> new ViewColumnType(
-                        column.type(), state.getRelationRows().listRelationIds(column.type())))
+                        column.type().isCatalogVector()
+                                ? DataType.ofArray(column.type().getElementType())
+                                : column.type(),
+                        state.getRelationRows().listRelationIds(column.type())))
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.nyala.daemon;
 
-import io.nyala.common.SqlState;
-import io.nyala.common.NyalaException;
 import io.nyala.catalog.CatalogServer;
 import io.nyala.catalog.context.CatalogConfig;
 import io.nyala.common.BootTime;
+import io.nyala.common.NyalaException;
+import io.nyala.common.SqlState;
 import io.nyala.coordinator.security.ScramVerifier;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.Settings;
@@ -44,7 +44,9 @@ final class CatalogNode implements Node {
                 dataDirectory,
                 settings.findValue(DaemonSetting.ADMIN_PASSWORD_FILE).orElse(null),
                 System.getenv("RUNTIME_DIRECTORY"));
-        boolean isBootstrap = isBootstrapPermitted(settings) && !bootstrapRecord.isPermitUsed() && checkWorkerCount(settings, catalogDirectory);
+        boolean isBootstrap = isBootstrapPermitted(settings)
+                && !bootstrapRecord.isPermitUsed()
+                && checkWorkerCount(settings, catalogDirectory);
         if (isBootstrap && CatalogServer.canBootstrap(catalogDirectory)) {
             String password = settings.readSecretFile(DaemonSetting.ADMIN_PASSWORD_FILE);
             CatalogServer.bootstrapStorage(

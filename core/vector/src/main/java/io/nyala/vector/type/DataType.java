@@ -46,6 +46,14 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
     public static final DataType NAME = of(TypeKind.NAME);
     public static final DataType OID = of(TypeKind.OID);
 
+    /** PostgreSQL's arrays with subscripts from 0 and the text "1 2". Only pg_catalog has them, and no table stores them. */
+    public static final DataType INT2VECTOR = new DataType(TypeKind.ARRAY, 1, 0, List.of(SMALLINT));
+
+    public static final DataType OIDVECTOR = new DataType(TypeKind.ARRAY, 1, 0, List.of(OID));
+
+    private static final int INT2VECTOR_OID = 22;
+    private static final int OIDVECTOR_OID = 30;
+
     public DataType(TypeKind kind, int precision, int scale, List<DataType> children) {
         this(kind, precision, scale, children, List.of());
     }
@@ -101,7 +109,9 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
 
     /** Returns this type with other element, entry or field types. */
     public DataType withChildren(List<DataType> newChildren) {
-        return new DataType(kind, 0, 0, List.copyOf(newChildren), fieldNames);
+        return isCatalogVector() && newChildren.equals(children)
+                ? this
+                : new DataType(kind, 0, 0, List.copyOf(newChildren), fieldNames);
     }
 
     /** Anonymous fields are named f1, f2 and so on. */
@@ -163,6 +173,11 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
         return isFound;
     }
 
+    /** Whether this is INT2VECTOR or OIDVECTOR. */
+    public boolean isCatalogVector() {
+        return kind == TypeKind.ARRAY && precision > 0;
+    }
+
     /** Whether this is numeric(p,s), whose vectors hold unscaled integers. */
     public boolean isFixedNumeric() {
         return kind == TypeKind.NUMERIC && precision > 0;
@@ -180,6 +195,8 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
     public int getOid() {
         if (isNested()) {
             return TypeKind.JSON.getOid();
+        } else if (isCatalogVector()) {
+            return equals(INT2VECTOR) ? INT2VECTOR_OID : OIDVECTOR_OID;
         }
         return kind == TypeKind.ARRAY ? getElementType().kind.getArrayOid() : kind.getOid();
     }
@@ -205,7 +222,9 @@ public record DataType(TypeKind kind, int precision, int scale, List<DataType> c
 
     @Override
     public String toString() {
-        if (kind == TypeKind.ARRAY && !isNested()) {
+        if (isCatalogVector()) {
+            return getElementType().kind.getCatalogName() + "vector";
+        } else if (kind == TypeKind.ARRAY && !isNested()) {
             return getElementType() + "[]";
         }
         return children.isEmpty() && precision == 0 ? kind.getSqlName() : formatDeclaration();

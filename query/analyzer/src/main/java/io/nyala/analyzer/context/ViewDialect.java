@@ -24,7 +24,10 @@ public record ViewDialect(int version) {
     /** The release that stored bindings without a dialect. */
     static final ViewDialect FIRST_BOUND = new ViewDialect(2);
 
-    public static final ViewDialect CURRENT = new ViewDialect(4);
+    /** The first in which the subscripts of int2vector and oidvector start at 0. */
+    public static final ViewDialect VECTOR_SUBSCRIPTS = new ViewDialect(5);
+
+    public static final ViewDialect CURRENT = new ViewDialect(5);
 
     /** The version from which each word can be a keyword. */
     private static final Map<String, Integer> KEYWORD_VERSIONS =

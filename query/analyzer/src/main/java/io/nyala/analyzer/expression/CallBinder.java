@@ -172,6 +172,8 @@ public final class CallBinder {
         if (name.equals("coalesce") || name.equals("ifnull") || name.equals("if")) {
             ExpressionBinder.rejectSetFunctions(scope, arguments, name.toUpperCase(Locale.ROOT));
             return FunctionRegistry.resolveCall(name, ExpressionBinder.shareGuards(scope, arguments, arguments));
+        } else if (CatalogVectors.usesSubscripts(scope, name, arguments)) {
+            return CatalogVectors.resolveCall(scope, name, arguments);
         }
         // A function that is defined in terms of others, as nullif and OVERLAPS are, may repeat an argument.
         Expression call = FunctionRegistry.resolveCall(name, arguments);
@@ -212,7 +214,12 @@ public final class CallBinder {
 
     /** Returns a call whose output columns have the function's default names. */
     public static SetCall resolveSetCall(Scope scope, String name, List<Expression> arguments) {
-        Call call = inferParameterTypes(scope, FunctionRegistry.resolveSetFunction(name, arguments));
+        Call call = inferParameterTypes(
+                scope,
+                CatalogVectors.usesSubscripts(scope, name, arguments)
+                        ? FunctionRegistry.resolveSetFunction(
+                                "generate_series", CatalogVectors.listSubscriptBounds(scope, arguments))
+                        : FunctionRegistry.resolveSetFunction(name, arguments));
         SetFunction function = FunctionRegistry.getSetFunction(
                 call.name(), call.arguments().stream().map(Expression::type).toList());
         List<Column> outputs = new ArrayList<>();
@@ -231,7 +238,7 @@ public final class CallBinder {
                 new DeferredExpression.SetFunctionCall(call.name(), call.arguments(), call.outputs()),
                 scope.calls(),
                 List.of(
-                        name,
+                        call.name(),
                         call.arguments().stream()
                                 .map(placeholders::getCanonicalForm)
                                 .toList()));

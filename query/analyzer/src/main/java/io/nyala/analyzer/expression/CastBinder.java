@@ -49,10 +49,7 @@ final class CastBinder {
         Expression value;
         try {
             value = TypeCoercion.buildExplicitCast(
-                    type.kind().isCharacter()
-                            ? scope.state().getCatalogVectors().formatValue(operand)
-                            : operand,
-                    type);
+                    type.kind().isCharacter() ? CatalogVectors.formatValue(operand) : operand, type);
         } catch (NyalaException exception) {
             throw exception.withPosition(
                     operand.type().kind() == TypeKind.UNKNOWN ? cast.operand().position() : 0);

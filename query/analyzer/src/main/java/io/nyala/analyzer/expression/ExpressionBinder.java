@@ -173,11 +173,7 @@ public final class ExpressionBinder {
                         .map(scope::resolveUnknown)
                         .toList());
             case Subscript subscript -> bindSubscript(scope, subscript);
-            case Slice slice ->
-                FunctionRegistry.buildSlice(
-                        bindExpression(scope, slice.array()),
-                        bindIndex(scope, slice.lower(), 1),
-                        bindIndex(scope, slice.upper(), Integer.MAX_VALUE));
+            case Slice slice -> bindSlice(scope, slice);
             case FieldAccess access -> bindFieldAccess(scope, access);
             case Collate collate -> bindCollate(scope, collate);
             case Star star -> NameBinder.bindWholeRow(scope, star);
@@ -228,7 +224,7 @@ public final class ExpressionBinder {
                 container,
                 container.type().kind() == TypeKind.MAP
                         ? bindExpression(scope, subscript.index())
-                        : bindIndex(scope, subscript.index(), 0));
+                        : bindIndex(scope, container, subscript.index(), 0));
     }
 
     private static Expression bindConstant(Constant constant) {
@@ -328,10 +324,23 @@ public final class ExpressionBinder {
         return FunctionRegistry.buildArray(bindExpressions(scope, array.elements()));
     }
 
-    private static Expression bindIndex(Scope scope, @Nullable SqlExpression index, long defaultIndex) {
+    private static Expression bindSlice(Scope scope, Slice slice) {
+        Expression array = bindExpression(scope, slice.array());
+        return FunctionRegistry.buildSlice(
+                array.type().isCatalogVector()
+                        ? TypeCoercion.buildExplicitCast(
+                                array, DataType.ofArray(array.type().getElementType()))
+                        : array,
+                bindIndex(scope, array, slice.lower(), 1),
+                bindIndex(scope, array, slice.upper(), Integer.MAX_VALUE));
+    }
+
+    private static Expression bindIndex(
+            Scope scope, Expression array, @Nullable SqlExpression index, long defaultIndex) {
         return index == null
                 ? new Literal(defaultIndex, DataType.INTEGER)
-                : bindAsType(scope, index, DataType.INTEGER, "an array subscript");
+                : CatalogVectors.toPosition(
+                        scope, array, bindAsType(scope, index, DataType.INTEGER, "an array subscript"));
     }
 
     static List<Expression> bindRowFields(Scope scope, RowConstructor row) {

@@ -189,7 +189,6 @@ public final class RelationResolver {
         List<Column> columns = new ArrayList<>();
         for (String columnName : table.getColumnNames()) {
             columns.add(scope.allocateColumn(columnName, table.getColumnTypes().get(columns.size())));
-            scope.state().getCatalogVectors().recordColumn(columns.getLast());
         }
         PlanNode scan = getVirtualTables()
                 .planScan(
@@ -297,11 +296,9 @@ public final class RelationResolver {
                             scope.state().reserveSyntaxTree(views.getLast().getQueryText())));
             List<DataType> types = new ArrayList<>();
             for (var column : nestedView.getColumns()) {
-                // The type of a table's whole row follows the table.
-                types.add(
-                        containsRecord(column.type())
-                                ? plan.getColumns().get(types.size()).type()
-                                : column.type());
+                DataType type = plan.getColumns().get(types.size()).type();
+                // The type of a table's whole row follows the table, and that of a vector is stored as an array.
+                types.add(containsRecord(column.type()) || type.isCatalogVector() ? type : column.type());
             }
             return views.getLast().getLiteralBinder().bindPlan(QueryAnalyzer.coerceOutputs(viewScope, plan, types));
         } catch (NyalaException exception) {

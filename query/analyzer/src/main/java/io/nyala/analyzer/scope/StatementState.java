@@ -46,7 +46,6 @@ public final class StatementState {
     private final SubqueryAnalyzer subqueryAnalyzer;
     private boolean checksPrivileges = true;
     private boolean checksViewOwners = true;
-    private final CatalogVectors catalogVectors = new CatalogVectors();
     private @Nullable SourceMap sourceMap;
     private boolean needsRowMarkers;
     private @Nullable Integer userId;
@@ -116,10 +115,6 @@ public final class StatementState {
     @Nullable
     SourceMap getSourceMap() {
         return sourceMap;
-    }
-
-    public CatalogVectors getCatalogVectors() {
-        return catalogVectors;
     }
 
     public FunctionExpansions getFunctionExpansions() {

@@ -116,6 +116,10 @@ public final class ViewExpansion {
         return !bindings.dialect().equals(ViewDialect.INITIAL);
     }
 
+    public boolean subscriptsVectorsFromZero() {
+        return bindings.dialect().version() >= ViewDialect.VECTOR_SUBSCRIPTS.version();
+    }
+
     public void recordWholeRow(RelationRows.RelationRow row) {
         wholeRowRelationIds.add(row.relationId());
     }

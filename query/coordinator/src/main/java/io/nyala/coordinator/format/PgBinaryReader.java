@@ -94,7 +94,7 @@ final class PgBinaryReader {
             return elements;
         }
         int elementCount = input.getInt();
-        if (dimensionCount != 1 || input.getInt() != 1) {
+        if (dimensionCount != 1 || input.getInt() != (type.isCatalogVector() ? 0 : 1)) {
             throw new NyalaException(
                     SqlState.FEATURE_NOT_SUPPORTED, "arrays must have one dimension with lower bound 1");
         }

@@ -69,8 +69,7 @@ final class PgBinaryWriter {
                 output.writeInt(interval.months());
             }
             case List<?> _ when type.isNested() -> output.writeText(TextFormat.formatValue(type, value, context));
-            case List<?> elements
-            when type.kind() == TypeKind.ARRAY -> writeArray(type.getElementType(), elements, output);
+            case List<?> elements when type.kind() == TypeKind.ARRAY -> writeArray(type, elements, output);
             case List<?> fields -> writeRecord(type.children(), fields, output);
             default -> throw new IllegalArgumentException("unexpected value class " + value.getClass());
         }
@@ -102,13 +101,15 @@ final class PgBinaryWriter {
         }
     }
 
-    private void writeArray(DataType elementType, List<?> elements, OutputBuffer output) {
-        output.writeInt(elements.isEmpty() ? 0 : 1);
+    private void writeArray(DataType type, List<?> elements, OutputBuffer output) {
+        DataType elementType = type.getElementType();
+        boolean hasDimension = !elements.isEmpty() || type.isCatalogVector();
+        output.writeInt(hasDimension ? 1 : 0);
         output.writeInt(elements.stream().anyMatch(Objects::isNull) ? 1 : 0);
         output.writeInt(elementType.getOid());
-        if (!elements.isEmpty()) {
+        if (hasDimension) {
             output.writeInt(elements.size());
-            output.writeInt(1);
+            output.writeInt(type.isCatalogVector() ? 0 : 1);
         }
         elements.forEach(element -> writeSizedValue(elementType, element, output));
     }

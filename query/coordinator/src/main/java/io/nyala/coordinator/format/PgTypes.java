@@ -5,6 +5,7 @@ import io.nyala.vector.type.TypeKind;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** How the protocol and pg_catalog identify types. */
 public final class PgTypes {
@@ -22,7 +23,10 @@ public final class PgTypes {
                 .or(() -> Arrays.stream(TypeKind.values())
                         .filter(kind -> kind.getArrayOid() == oid)
                         .findFirst()
-                        .map(kind -> DataType.ofArray(DataType.of(kind))));
+                        .map(kind -> DataType.ofArray(DataType.of(kind))))
+                .or(() -> Stream.of(DataType.INT2VECTOR, DataType.OIDVECTOR)
+                        .filter(type -> type.getOid() == oid)
+                        .findFirst());
     }
 
     /** Returns the value of pg_attribute.atttypmod. */

@@ -61,7 +61,9 @@ public final class AcknowledgedLabels {
     /** After the failure of a later step, a job may start again from its first. */
     public void recordFailure(TransactionLabels transaction) {
         sentLabels = List.of();
-        if (!isRefused && !labels.isEmpty() && !statementKeys.containsAll(WriteStatement.listKeys(transaction.streamStatements()))) {
+        if (!isRefused
+                && !labels.isEmpty()
+                && !statementKeys.containsAll(WriteStatement.listKeys(transaction.streamStatements()))) {
             forgetTransactions();
         }
         isRefused = false;
@@ -76,7 +78,8 @@ public final class AcknowledgedLabels {
         return LoadLabels.createConflict(
                         LoadLabels.getUserLabel(label),
                         " with the same transaction, which this session has acknowledged since its SET load_label")
-                .withHint("Nothing was changed. To apply the transaction again, use a new load_label, or RESET load_label."
-                        + " To have it skipped as a retry, set the same load_label again.");
+                .withHint(
+                        "Nothing was changed. To apply the transaction again, use a new load_label, or RESET load_label."
+                                + " To have it skipped as a retry, set the same load_label again.");
     }
 }

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.label;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.coordinator.security.ScramVerifier;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one executed statement that writes means for load labels. Confined to the session's thread. */

@@ -1,6 +1,5 @@
 package io.nyala.coordinator.session;
 
-import io.nyala.coordinator.label.AcknowledgedLabels;
 import io.nyala.analyzer.context.Parameters;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
@@ -8,6 +7,7 @@ import io.nyala.coordinator.client.ClientChannel;
 import io.nyala.coordinator.client.Notice;
 import io.nyala.coordinator.driver.Cancellation;
 import io.nyala.coordinator.driver.QuerySession;
+import io.nyala.coordinator.label.AcknowledgedLabels;
 import io.nyala.coordinator.system.CatalogView;
 import io.nyala.coordinator.transaction.CatalogCalls;
 import io.nyala.coordinator.transaction.CommitClients;

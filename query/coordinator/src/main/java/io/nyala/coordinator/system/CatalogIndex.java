@@ -5,11 +5,14 @@ import io.nyala.coordinator.derived.RollupQuery;
 import io.nyala.function.datetime.ZoneNames;
 import io.nyala.function.text.SqlQuoting;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.object.CatalogObject;
 import io.nyala.metadata.object.ObjectKind;
 import io.nyala.metadata.relation.Relation;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.table.PrimaryKey;
+import io.nyala.vector.type.DataType;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -59,13 +62,14 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
                 .findFirst();
     }
 
-    /** Returns the rows of pg_class that restrictions may allow. */
-    static Stream<CatalogRelation> streamRelations(CatalogView catalog, ScanRestrictions restrictions) {
+    /** Returns the indexes that restrictions may allow, on a system table that has their OIDs in oidColumn. */
+    static Stream<CatalogRelation> streamRelations(
+            CatalogView catalog, ScanRestrictions restrictions, String oidColumn) {
         MetadataSnapshot snapshot = catalog.getSnapshot();
         return !restrictions.getTest("relkind").test("i")
                 ? Stream.empty()
                 : restrictions
-                        .findOnlyValue("oid")
+                        .findOnlyValue(oidColumn)
                         .map(oid -> findIndex(snapshot, (Long) oid).stream())
                         .orElseGet(() -> streamIndexes(snapshot))
                         .map(index -> index.toRelation(snapshot));
@@ -83,11 +87,11 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
                         "indnatts indnkeyatts int2",
                         index -> index.listColumnIds().size())
                 .addColumns(
-                        "indkey int2[]",
+                        "indkey int2vector",
                         index -> index.listColumnIds().stream()
                                 .map(Integer::longValue)
                                 .toList())
-                .addColumns("indoption int2[]", CatalogIndex::listZeros)
+                .addColumns("indoption int2vector", CatalogIndex::listZeros)
                 .addColumns("indisunique bool", CatalogIndex::isPrimaryKey)
                 .addConstants("indnullsnotdistinct bool", false)
                 .addColumns("indisprimary bool", CatalogIndex::isPrimaryKey)
@@ -97,7 +101,7 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
                 .addLookups("indisvalid bool", (catalog, index) -> index.isValid(catalog))
                 .addConstants("indisready indislive bool", true)
                 .addConstants("indisreplident bool", false)
-                .addColumns("indcollation indclass oid[]", CatalogIndex::listZeros)
+                .addColumns("indcollation indclass oidvector", CatalogIndex::listZeros)
                 .addLookups("indexprs text", (catalog, index) -> index.formatRollupQuery(catalog))
                 .addNulls("indpred text");
     }
@@ -119,8 +123,18 @@ record CatalogIndex(TableMetadata table, @Nullable CatalogObject object) {
                 snapshot.findSchema(table.getSchemaId()).orElseThrow(),
                 getName(),
                 table.getOwnerId(),
-                List.of(),
+                listColumns(),
                 null);
+    }
+
+    /** Numbers the columns from 1. As in PostgreSQL, an expression is named expr. */
+    private List<Column> listColumns() {
+        List<Column> columns = new ArrayList<>();
+        for (int columnId : listColumnIds()) {
+            Column stored = table.findColumn(columnId).orElseGet(() -> new Column(0, "expr", DataType.TEXT, false));
+            columns.add(new Column(columns.size() + 1, stored.name(), stored.type(), false));
+        }
+        return columns;
     }
 
     /** Returns what recreates this index in any session. */

@@ -97,7 +97,7 @@ public record CatalogRoutine(long oid, int schemaId, int ownerId, SqlFunction fu
                         routine -> routine.function.parameterTypes().size())
                 .addConstants("pronargdefaults int2", 0)
                 .addColumns(
-                        "proargtypes oid[]",
+                        "proargtypes oidvector",
                         routine -> routine.function.parameterTypes().stream()
                                 .map(type -> (long) type.getOid())
                                 .toList())

@@ -14,13 +14,15 @@ import java.util.stream.Stream;
 final class CatalogTypes {
     static final int DEFAULT_COLLATION_OID = 100;
 
-    static final List<DataType> TYPES = Stream.concat(
+    static final List<DataType> TYPES = Stream.of(
                     Arrays.stream(TypeKind.values())
                             .filter(TypeKind::isInCatalog)
                             .map(DataType::of),
                     Arrays.stream(TypeKind.values())
                             .filter(kind -> kind.getArrayOid() != 0)
-                            .map(kind -> DataType.ofArray(DataType.of(kind))))
+                            .map(kind -> DataType.ofArray(DataType.of(kind))),
+                    Stream.of(DataType.INT2VECTOR, DataType.OIDVECTOR))
+            .flatMap(types -> types)
             .toList();
 
     private static final Set<TypeKind> UNDERSCORED_KINDS = EnumSet.of(
@@ -47,6 +49,8 @@ final class CatalogTypes {
     static String getName(DataType type) {
         if (type.isNested()) {
             return TypeKind.JSON.getCatalogName();
+        } else if (type.isCatalogVector()) {
+            return type.toString();
         }
         return type.kind() == TypeKind.ARRAY
                 ? "_" + getName(type.getElementType())
@@ -93,7 +97,7 @@ final class CatalogTypes {
     }
 
     private static String getFunctionName(DataType type, String suffix) {
-        return type.kind() == TypeKind.ARRAY
+        return type.kind() == TypeKind.ARRAY && !type.isCatalogVector()
                 ? "array_" + suffix
                 : getName(type) + (UNDERSCORED_KINDS.contains(type.kind()) ? "_" : "") + suffix;
     }

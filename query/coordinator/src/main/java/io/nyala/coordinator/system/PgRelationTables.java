@@ -59,7 +59,7 @@ final class PgRelationTables {
                         1,
                         (catalog, restrictions) -> Stream.concat(
                                 catalog.streamRelations(restrictions, "oid", "relname"),
-                                CatalogIndex.streamRelations(catalog, restrictions)))
+                                CatalogIndex.streamRelations(catalog, restrictions, "oid")))
                 .addColumns("oid oid", CatalogRelation::oid)
                 .addColumns("relname name", CatalogRelation::name)
                 .addColumns("relnamespace oid", relation -> relation.schema().id())
@@ -133,7 +133,9 @@ final class PgRelationTables {
         return SystemTable.ofRelations(
                         "pg_attribute",
                         15,
-                        (catalog, restrictions) -> catalog.streamRelations(restrictions, "attrelid", "")
+                        (catalog, restrictions) -> Stream.concat(
+                                        catalog.streamRelations(restrictions, "attrelid", ""),
+                                        CatalogIndex.streamRelations(catalog, restrictions, "attrelid"))
                                 .flatMap(relation ->
                                         Stream.concat(relation.streamAttributes(), relation.streamDroppedAttributes())))
                 .addColumns("attrelid oid", attribute -> attribute.relation().oid())

@@ -197,6 +197,8 @@ final class SystemTable<T> {
     static DataType parseType(String typeName) {
         if (typeName.endsWith("[]")) {
             return DataType.ofArray(parseType(typeName.substring(0, typeName.length() - 2)));
+        } else if (typeName.endsWith("vector")) {
+            return typeName.equals("int2vector") ? DataType.INT2VECTOR : DataType.OIDVECTOR;
         }
         return DataType.of(Arrays.stream(TypeKind.values())
                 .filter(kind -> kind.getCatalogName().equals(typeName))

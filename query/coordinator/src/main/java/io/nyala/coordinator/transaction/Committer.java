@@ -1,9 +1,9 @@
 package io.nyala.coordinator.transaction;
 
-import io.nyala.coordinator.label.AcknowledgedLabels;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.conflict.ActingRoles;
+import io.nyala.coordinator.label.AcknowledgedLabels;
 import io.nyala.coordinator.label.CommitLabels;
 import io.nyala.coordinator.security.AuditLog;
 import io.nyala.metadata.Change;

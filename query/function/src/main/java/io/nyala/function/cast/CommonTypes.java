@@ -87,7 +87,8 @@ public final class CommonTypes {
         if (left.kind() == TypeKind.UNKNOWN) {
             return right;
         }
-        if (left.kind() == TypeKind.RECORD && right.kind() == TypeKind.STRUCT) {
+        if ((left.kind() == TypeKind.RECORD && right.kind() == TypeKind.STRUCT)
+                || (left.isCatalogVector() && right.kind() == TypeKind.ARRAY)) {
             return mergeChildren(/* left= */ right, /* right= */ left, CommonTypes::mergeTypes);
         } else if (CastRules.convertsChildren(right, left) && !left.children().isEmpty()) {
             return mergeChildren(left, right, CommonTypes::mergeTypes);
@@ -107,7 +108,7 @@ public final class CommonTypes {
     }
 
     public static DataType removeModifiers(DataType type) {
-        return type.precision() == 0 ? type : DataType.of(type.kind());
+        return type.precision() == 0 || type.isCatalogVector() ? type : DataType.of(type.kind());
     }
 
     /** Returns the array type of elementType, after rejectSecondDimension. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /** The text input and output of boxed values. */
 public final class ValueText {
@@ -48,7 +49,10 @@ public final class ValueText {
                                 text,
                                 (scalarType, scalarText) -> parseValue(scalarType, scalarText, truncatesText, context))
                         : CompositeText.parseArray(
-                                text, element -> parseValue(type.getElementType(), element, truncatesText, context));
+                                type.isCatalogVector() && !text.contains("{")
+                                        ? "{" + text.strip().replaceAll("\\s+", ",") + "}"
+                                        : text,
+                                element -> parseValue(type.getElementType(), element, truncatesText, context));
             case RECORD ->
                 throw new NyalaException(
                         FEATURE_NOT_SUPPORTED, "input of anonymous composite types is not implemented");
@@ -70,6 +74,9 @@ public final class ValueText {
             case Interval interval -> formatInterval(interval);
             case ByteString bytes -> "\\x" + HexFormat.of().formatHex(bytes.toByteArray());
             case List<?> _ when type.isNested() -> JsonText.formatValue(type, value, NestedText.JSON_NULL, context);
+            case List<?> elements
+            when type.isCatalogVector() ->
+                elements.stream().map(String::valueOf).collect(Collectors.joining(" "));
             case List<?> elements -> CompositeText.formatElements(type, elements, context);
             case Long oid
             when TypeCategory.isObjectName(type.kind()) ->

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.postgresql.core.TransactionState;
-import org.postgresql.core.BaseConnection;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.IOException;
@@ -28,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.extension.ExtensionContext;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /** Gives each test a new schema, and a connection that uses it, on a three-worker cluster that all tests share. */
 @ExtendWith(ClientTestBase.ClusterExtension.class)

@@ -187,7 +187,9 @@ class LabelSourceTest extends ClientTestBase {
     void preparedStatementInABlockIsComparedAfterARollbackToASavepoint() throws SQLException {
         execute("CREATE TABLE s AS SELECT 1 n, 5 v", "CREATE TABLE other AS SELECT 3 n");
         query(renewLabel(labelled), "PREPARE upsert AS " + MERGE);
-        query(renewLabel(labelled), "BEGIN; SAVEPOINT a; DELETE FROM t USING other; ROLLBACK TO a; EXECUTE upsert; COMMIT");
+        query(
+                renewLabel(labelled),
+                "BEGIN; SAVEPOINT a; DELETE FROM t USING other; ROLLBACK TO a; EXECUTE upsert; COMMIT");
         execute("UPDATE other SET n = 2");
         query(renewLabel(labelled), "EXECUTE upsert");
         execute("UPDATE s SET v = 6");

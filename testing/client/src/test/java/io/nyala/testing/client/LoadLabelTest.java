@@ -74,7 +74,9 @@ class LoadLabelTest extends ClientTestBase {
         query(renewLabel(labelled), sql);
         execute("INSERT INTO t VALUES (9, 3)");
 
-        query(renewLabel(labelled), "/* second attempt */ " + sql.replace("TRUNCATE t", "truncate TABLE " + schemaName + ".t"));
+        query(
+                renewLabel(labelled),
+                "/* second attempt */ " + sql.replace("TRUNCATE t", "truncate TABLE " + schemaName + ".t"));
 
         assertThat(query("SELECT count(*), has_load_label('t', 'monday') FROM t WHERE n = 9"))
                 .containsExactly("1|t");

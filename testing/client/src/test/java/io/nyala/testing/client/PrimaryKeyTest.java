@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.testing.harness.CommandRun;
-import io.nyala.testing.harness.KnownBug;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -154,7 +153,6 @@ class PrimaryKeyTest extends ClientTestBase {
 
     /** The joins are those of SQLPrimaryKeys in psqlODBC. */
     @Test
-    @KnownBug(id = "lake-1724", failure = "the key columns that psqlODBC finds")
     void odbcListsTheKey() throws SQLException {
         assertThat(query("""
                 SELECT stored.attname FROM pg_index JOIN pg_attribute AS indexed ON indexed.attrelid = indexrelid
@@ -227,11 +225,11 @@ class PrimaryKeyTest extends ClientTestBase {
 
     @Test
     void aRepeatedLoadIsSkipped() throws SQLException {
-        execute("SET load_label = 'first'", "INSERT INTO t VALUES (3, 1, 0)", "INSERT INTO t VALUES (3, 1, 0)");
-        execute(
-                "SET load_label = 'second'",
-                "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT,
-                "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT);
+        String[] insert = {"SET load_label = 'first'", "INSERT INTO t VALUES (3, 1, 0)"};
+        String[] upsert = {"SET load_label = 'second'", "INSERT INTO t VALUES (3, 1, 1)" + INCREMENT};
+        for (String[] statements : List.of(insert, insert, upsert, upsert)) {
+            execute(statements);
+        }
         assertThat(query("SELECT n FROM t WHERE id = 3")).containsExactly("1");
     }
 

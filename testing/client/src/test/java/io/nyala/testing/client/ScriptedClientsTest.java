@@ -11,7 +11,7 @@ class ScriptedClientsTest extends ClientTestBase {
     private static final String PYTHON = System.getProperty("nyala.python", "/usr/bin/python3");
 
     @ParameterizedTest
-    @ValueSource(strings = {"test_psycopg.py", "test_sqlalchemy.py"})
+    @ValueSource(strings = {"test_psycopg.py", "test_sqlalchemy.py", "test_odbc.py"})
     void pythonSuitePasses(String fileName) throws Exception {
         ProcessResult result = runClient("", PYTHON, "src/test/python/" + fileName);
 

@@ -17,7 +17,7 @@ import java.util.List;
 public record CreateTableAsCommand(Statement.CreateTableAs create) implements Command {
     @Override
     public void analyzeParameters(StatementContext context) {
-        context.planFenced(scope -> scope.analyzer().analyzeQuery(create.query()));
+        context.planFenced(scope -> scope.analyzer().analyzeTableSource(create.query()));
     }
 
     @Override
@@ -31,7 +31,9 @@ public record CreateTableAsCommand(Statement.CreateTableAs create) implements Co
         }
         SnapshotScope sourceScope = context.getScope();
         AnalyzedQuery source = ComputedNumerics.removeTypeModifiers(
-                create.query(), sourceScope.analyzer().analyzeQuery(create.query()), sourceScope.columnAllocator());
+                create.query(),
+                sourceScope.analyzer().analyzeTableSource(create.query()),
+                sourceScope.columnAllocator());
         List<Column> columns = Definitions.deriveColumns(source, create.columnNames());
         columns.forEach(column -> Definitions.checkStorable(column.name(), column.type()));
         TableMetadata table = Definitions.createTable(
