@@ -5,6 +5,7 @@ import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
+import io.nyala.worker.proto.PermitRelease;
 import io.nyala.worker.proto.PermitRequest;
 import io.nyala.worker.proto.PermitResponse;
 import io.nyala.worker.proto.ResourceRequest;
@@ -16,11 +17,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Acquires the permits of one query on its workers. It waits for a worker only while it holds no permit of a worker with
- * a greater name, so waiting queries form no cycle. All other requests go out in parallel. A worker that does not answer
- * is skipped, and left to the attempt's failure handling. Thread-safe.
+ * Acquires the permits of one query on its workers: all of them or none. After a refusal it defers the others, waits for
+ * the worker that refused, and then asks all again in parallel. PermitQueue keeps it from starving. A worker that does not
+ * answer is skipped, and left to the attempt's failure handling. Thread-safe.
  */
 public final class PermitClient implements AutoCloseable {
     private static final Duration TIMEOUT = PermitServer.POLL_INTERVAL.multipliedBy(2);
@@ -29,8 +31,9 @@ public final class PermitClient implements AutoCloseable {
 
     private final RpcTransport transport;
     private final ResourceRequest resources;
+    private final long waitStartMicros;
     private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
-    /** The connections on which a permit may be held or queued. */
+    /** The connections on which a permit may be held, queued or deferred. */
     @GuardedBy("this")
     private final Map<Target, Connection> connections = new HashMap<>();
 
@@ -42,6 +45,12 @@ public final class PermitClient implements AutoCloseable {
     private volatile boolean holdsPermit;
 
     public PermitClient(RpcTransport transport, ResourceRequest resources) {
+        this(transport, resources, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+    }
+
+    /** @param waitStartMicros that of PermitRequest, which must be positive. A wrong clock only changes the order of waiters */
+    public PermitClient(RpcTransport transport, ResourceRequest resources, long waitStartMicros) {
+        this.waitStartMicros = waitStartMicros;
         this.transport = transport;
         this.resources = resources;
     }
@@ -55,7 +64,7 @@ public final class PermitClient implements AutoCloseable {
         return grantFuture;
     }
 
-    /** Whether the first of the workers has granted its permit, so that the query has left the queue that all arrivals join. */
+    /** Whether the query has been first in a worker's queue, so that only older queries and other owners still precede it. */
     public boolean holdsPermit() {
         return holdsPermit;
     }
@@ -64,7 +73,8 @@ public final class PermitClient implements AutoCloseable {
     @Override
     public synchronized void close() {
         isClosed = true;
-        List.copyOf(connections.keySet()).forEach(this::releasePermit);
+        connections.keySet().forEach(target -> releasePermit(target, false));
+        connections.clear();
     }
 
     private void tryTargets(List<Target> targets) {
@@ -73,26 +83,26 @@ public final class PermitClient implements AutoCloseable {
         CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).thenRun(() -> {
             int refusedIndex =
                     answers.stream().map(CompletableFuture::join).toList().indexOf(false);
-            if (refusedIndex != 0) {
-                holdsPermit = true;
-            }
             if (refusedIndex < 0) {
                 grantFuture.complete(null);
                 return;
             }
-            List<Target> laterTargets = targets.subList(refusedIndex + 1, targets.size());
-            laterTargets.forEach(this::releasePermit);
-            awaitTarget(targets.get(refusedIndex), laterTargets);
+            for (int index = 0; index < targets.size(); index++) {
+                if (answers.get(index).join()) {
+                    releasePermit(targets.get(index), true);
+                }
+            }
+            awaitTarget(targets.get(refusedIndex), targets);
         });
     }
 
-    private void awaitTarget(Target target, List<Target> laterTargets) {
+    private void awaitTarget(Target target, List<Target> targets) {
         requestPermit(target, true).thenAccept(isGranted -> {
             if (isGranted) {
                 holdsPermit = true;
-                tryTargets(laterTargets);
+                tryTargets(targets);
             } else {
-                awaitTarget(target, laterTargets);
+                awaitTarget(target, targets);
             }
         });
     }
@@ -109,6 +119,7 @@ public final class PermitClient implements AutoCloseable {
                 .setResources(resources)
                 .setStateBytes(target.stateBytes())
                 .setMayWait(mayWait)
+                .setWaitStartMicros(waitStartMicros)
                 .build();
         return connections
                 .computeIfAbsent(target, _ -> target.worker().getConnection(transport, Lane.CONTROL))
@@ -120,13 +131,14 @@ public final class PermitClient implements AutoCloseable {
                 });
     }
 
-    private synchronized void releasePermit(Target target) {
-        Connection connection = connections.remove(target);
+    private synchronized void releasePermit(Target target, boolean isDeferred) {
+        Connection connection = connections.get(target);
         if (connection != null) {
             connection.send(
                     PermitServer.RELEASE,
-                    ResourceRequest.newBuilder()
+                    PermitRelease.newBuilder()
                             .setPermitId(resources.getPermitId())
+                            .setIsDeferred(isDeferred)
                             .build());
         }
     }

@@ -7,8 +7,8 @@ import io.nyala.common.share.ShareUsage;
 import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which large queries run on one worker. A permit stands for a query's estimated state; it reserves no memory.
- * The owner with the fewest permits for its weight goes first. It does no I/O. Thread-safe.
+ * The owner with the fewest permits for its weight goes first, and then the query that has waited longest. It does no I/O.
+ * Thread-safe. See journal/admission-by-memory.md.
+ *
+ * <p>A query that waits for another worker has a deferred permit here, which is never granted. Later queries leave room for
+ * the largest deferred permit before them, so the first in the order comes to fit on all its workers at once.
  */
 final class PermitQueue {
     /** One permit takes at most this part of the capacity, and that part is kept for a role's first query of a size class. */
@@ -35,9 +39,6 @@ final class PermitQueue {
     private static final long BASE_PERMIT_BYTES = 16 << 20;
     private static final long PERMIT_BYTES_PER_THREAD = 4 << 20;
 
-    private static final int MIN_PARALLEL_COUNT = 4;
-    private static final long STATE_BYTES_PER_PARALLEL_QUERY = 48 << 20;
-
     /** After a query has run this long, its measured memory says more than its estimate. */
     static final long MEASURED_AGE_NANOS = 5_000_000_000L;
 
@@ -46,29 +47,32 @@ final class PermitQueue {
 
     private record Share(ShareOwner owner, int sizeClass) {}
 
-    private record Usage(int permitCount, long stateBytes) {
-        static final Usage NONE = new Usage(0, 0);
-    }
-
     private static final class Permit {
+        final long permitId;
         final Share share;
         final long byteCount;
-        final long stateBytes;
+        final long waitStartMicros;
+        final long arrivalNanos;
 
         /** Whether the query was estimated as short, and has grown. */
         final boolean isShort;
 
-        final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
+        CompletableFuture<Void> grantFuture = new CompletableFuture<>();
         int holderCount;
+
+        /** While the permit is deferred, until when later queries leave room for it. */
+        long deferralEndNanos;
 
         /** When the query's fragments started on this worker. */
         OptionalLong startNanos = OptionalLong.empty();
 
-        Permit(Share share, long byteCount, long stateBytes, boolean isShort) {
-            this.isShort = isShort;
-            this.share = share;
+        Permit(ResourceRequest resources, long byteCount, long waitStartMicros, long arrivalNanos) {
+            permitId = resources.getPermitId();
+            share = new Share(GroupRequests.getOwner(resources), resources.getSizeClass());
+            isShort = resources.getAdmission() == Admission.NONE || resources.getIsUnderestimated();
             this.byteCount = byteCount;
-            this.stateBytes = stateBytes;
+            this.waitStartMicros = waitStartMicros;
+            this.arrivalNanos = arrivalNanos;
         }
     }
 
@@ -78,8 +82,6 @@ final class PermitQueue {
 
     /** What a query holds besides its state: pre-aggregation tables, exchange buffers and batches in flight. */
     private final long bufferBytes;
-    /** The number of large queries that keeps all threads busy. */
-    private final int parallelCount;
 
     @GuardedBy("this")
     private final Map<Long, Permit> permitsById = new HashMap<>();
@@ -88,10 +90,13 @@ final class PermitQueue {
     private final Set<Permit> waiters = new LinkedHashSet<>();
 
     @GuardedBy("this")
+    private final Set<Permit> deferredPermits = new HashSet<>();
+
+    @GuardedBy("this")
     private final ShareUsage permitCounts = new ShareUsage();
 
     @GuardedBy("this")
-    private final Map<Share, Usage> usagesByShare = new HashMap<>();
+    private final Map<Share, Integer> permitCountsByShare = new HashMap<>();
 
     @GuardedBy("this")
     private long grantedBytes;
@@ -101,7 +106,6 @@ final class PermitQueue {
         this.clock = clock;
         this.measuredBytes = measuredBytes;
         this.capacityBytes = capacityBytes;
-        parallelCount = Math.max(MIN_PARALLEL_COUNT, threadCount);
         bufferBytes =
                 Math.min(BASE_PERMIT_BYTES + PERMIT_BYTES_PER_THREAD * threadCount, capacityBytes / MIN_PERMIT_DIVISOR);
     }
@@ -109,80 +113,118 @@ final class PermitQueue {
     /**
      * Adds a holder to the permit of resources, and queues the permit if it is new. Each call needs one releasePermit.
      *
+     * @param waitStartMicros that of PermitRequest, or Long.MAX_VALUE for a query that has not waited
      * @param isForced whether to grant the permit at once, also beyond the capacity
      * @return a future that completes when the permit is granted; its callbacks must not block
      */
-    CompletableFuture<Void> acquirePermit(ResourceRequest resources, long stateBytes, boolean isForced) {
-        List<Permit> granted = new ArrayList<>();
-        Permit permit;
+    CompletableFuture<Void> acquirePermit(
+            ResourceRequest resources, long stateBytes, long waitStartMicros, boolean isForced) {
         synchronized (this) {
-            permit = permitsById.get(resources.getPermitId());
-            if (permit == null) {
-                permit = enqueuePermit(resources, stateBytes);
+            permitsById.computeIfAbsent(
+                            resources.getPermitId(), _ -> enqueuePermit(resources, stateBytes, waitStartMicros))
+                    .holderCount++;
+        }
+        return requestGrant(resources.getPermitId(), isForced);
+    }
+
+    /** Like acquirePermit for a caller that is a holder already. A deferred permit waits again, at its position. */
+    CompletableFuture<Void> requestGrant(long permitId, boolean isForced) {
+        List<CompletableFuture<Void>> granted = new ArrayList<>();
+        CompletableFuture<Void> grantFuture;
+        synchronized (this) {
+            Permit permit = getPermit(permitId);
+            if (deferredPermits.remove(permit)) {
+                waiters.add(permit);
             }
-            permit.holderCount++;
             if (isForced && waiters.contains(permit)) {
                 grantPermit(permit, granted);
             }
             grantWaiters(granted);
+            grantFuture = permit.grantFuture;
+            if (!waiters.contains(permit)) {
+                // Another thread may have granted it, and not yet completed its future.
+                granted.add(grantFuture);
+            }
         }
-        granted.forEach(next -> next.grantFuture.complete(null));
-        return permit.grantFuture;
+        granted.forEach(future -> future.complete(null));
+        return grantFuture;
+    }
+
+    /**
+     * Takes back the grant of a query that has not started, or ends its wait. Room is left for it only for a time that grows
+     * with its wait, so that a long query on another worker does not keep this one idle.
+     */
+    void deferPermit(long permitId) {
+        synchronized (this) {
+            Permit permit = getPermit(permitId);
+            if (permit.startNanos.isPresent()) {
+                return;
+            }
+            withdrawPermit(permit);
+            long nowNanos = clock.getNanos();
+            permit.deferralEndNanos = nowNanos + MEASURED_AGE_NANOS + (nowNanos - permit.arrivalNanos);
+            permit.grantFuture = new CompletableFuture<>();
+            deferredPermits.add(permit);
+        }
+        grantDuePermits();
     }
 
     void releasePermit(long permitId) {
-        List<Permit> granted = new ArrayList<>();
         synchronized (this) {
-            Permit permit = Objects.requireNonNull(permitsById.get(permitId));
+            Permit permit = getPermit(permitId);
             if (--permit.holderCount > 0) {
                 return;
             }
             permitsById.remove(permitId);
-            if (!waiters.remove(permit)) {
-                countPermit(permit, -1);
-            }
-            grantWaiters(granted);
+            withdrawPermit(permit);
         }
-        granted.forEach(next -> next.grantFuture.complete(null));
+        grantDuePermits();
     }
 
     /** Declares that the query of a granted permit runs on this worker from now on. */
     synchronized void recordStart(long permitId) {
-        Objects.requireNonNull(permitsById.get(permitId)).startNanos = OptionalLong.of(clock.getNanos());
+        getPermit(permitId).startNanos = OptionalLong.of(clock.getNanos());
     }
 
     /** Grants the permits that the age and the measured memory of running queries now allow. Call it while one waits. */
     void grantDuePermits() {
-        List<Permit> granted = new ArrayList<>();
+        List<CompletableFuture<Void>> granted = new ArrayList<>();
         synchronized (this) {
             grantWaiters(granted);
         }
-        granted.forEach(next -> next.grantFuture.complete(null));
+        granted.forEach(future -> future.complete(null));
     }
 
     synchronized int getGrantedCount() {
-        return permitsById.size() - waiters.size();
+        return permitsById.size() - waiters.size() - deferredPermits.size();
     }
 
     @GuardedBy("this")
-    private Permit enqueuePermit(ResourceRequest resources, long stateBytes) {
+    private Permit getPermit(long permitId) {
+        return Objects.requireNonNull(permitsById.get(permitId));
+    }
+
+    @GuardedBy("this")
+    private void withdrawPermit(Permit permit) {
+        if (!waiters.remove(permit) && !deferredPermits.remove(permit)) {
+            countPermit(permit, -1);
+        }
+    }
+
+    @GuardedBy("this")
+    private Permit enqueuePermit(ResourceRequest resources, long stateBytes, long waitStartMicros) {
         long byteCount = resources.getAdmission() == Admission.EXCLUSIVE
                 ? capacityBytes
                 : Math.max(
                         bufferBytes + Math.min(stateBytes, capacityBytes / MAX_PERMIT_DIVISOR - bufferBytes),
                         Math.min(bufferBytes + resources.getInFlightBytes(), capacityBytes / MAX_IN_FLIGHT_DIVISOR));
-        Permit permit = new Permit(
-                new Share(GroupRequests.getOwner(resources), resources.getSizeClass()),
-                byteCount,
-                Math.min(stateBytes, byteCount),
-                resources.getAdmission() == Admission.NONE || resources.getIsUnderestimated());
-        permitsById.put(resources.getPermitId(), permit);
+        Permit permit = new Permit(resources, byteCount, waitStartMicros, clock.getNanos());
         waiters.add(permit);
         return permit;
     }
 
     @GuardedBy("this")
-    private void grantWaiters(List<Permit> granted) {
+    private void grantWaiters(List<CompletableFuture<Void>> granted) {
         for (Permit next = findGrantableWaiter(); next != null; next = findGrantableWaiter()) {
             grantPermit(next, granted);
         }
@@ -212,9 +254,10 @@ final class PermitQueue {
      */
     @GuardedBy("this")
     private boolean isGrantable(Permit waiter) {
-        if (grantedBytes + waiter.byteCount <= getLimitBytes(waiter)) {
+        long requiredBytes = waiter.byteCount + getDeferredBytes(waiter);
+        if (grantedBytes + requiredBytes <= getLimitBytes(waiter)) {
             return true;
-        } else if (usagesByShare.containsKey(waiter.share) && !waiter.isShort) {
+        } else if (permitCountsByShare.containsKey(waiter.share) && !waiter.isShort) {
             return false;
         }
         long usedBytes = grantedBytes + measuredBytes.getAsLong();
@@ -224,12 +267,25 @@ final class PermitQueue {
             }
             usedBytes -= permit.byteCount - bufferBytes / UNMEASURED_BUFFER_DIVISOR;
         }
-        return usedBytes + waiter.byteCount <= capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR;
+        return usedBytes + requiredBytes <= capacityBytes - capacityBytes / MAX_PERMIT_DIVISOR;
+    }
+
+    /** Returns the room that waiter must leave for a query that waits for another worker. */
+    @GuardedBy("this")
+    private long getDeferredBytes(Permit waiter) {
+        long nowNanos = clock.getNanos();
+        long maxBytes = 0;
+        for (Permit permit : deferredPermits) {
+            if (nowNanos - permit.deferralEndNanos < 0 && comparePermits(permit, waiter) < 0) {
+                maxBytes = Math.max(maxBytes, permit.byteCount);
+            }
+        }
+        return maxBytes;
     }
 
     @GuardedBy("this")
     private long getLimitBytes(Permit waiter) {
-        return capacityBytes - (usagesByShare.containsKey(waiter.share) ? capacityBytes / MAX_PERMIT_DIVISOR : 0);
+        return capacityBytes - (permitCountsByShare.containsKey(waiter.share) ? capacityBytes / MAX_PERMIT_DIVISOR : 0);
     }
 
     @GuardedBy("this")
@@ -242,43 +298,42 @@ final class PermitQueue {
 
     @GuardedBy("this")
     private @Nullable Permit findNextWaiter(Predicate<Permit> condition) {
-        Map<Share, Usage> usages = usagesByShare;
-        return waiters.stream()
-                .filter(condition)
-                .filter(permit -> !isSaturated(usages.getOrDefault(permit.share, Usage.NONE)))
-                .min(Comparator.<Permit, ShareOwner>comparing(permit -> permit.share.owner(), permitCounts)
-                        .thenComparingInt(permit ->
-                                usages.getOrDefault(permit.share, Usage.NONE).permitCount()))
-                .orElse(null);
+        Permit next = null;
+        for (Permit permit : waiters) {
+            if (condition.test(permit) && (next == null || comparePermits(permit, next) < 0)) {
+                next = permit;
+            }
+        }
+        return next;
     }
 
     /**
-     * Whether a further query of a share with usage would add live data, which lengthens every collection, but no
-     * throughput. Other shares overtake such a query. See journal/admission.md.
+     * Workers without granted permits agree on this order, so queries cannot wait for each other's deferred permits. Those
+     * of release 0.6 hold permits while they wait, so they come first, and keep their order of arrival.
      */
-    private boolean isSaturated(Usage usage) {
-        return usage.permitCount() >= parallelCount
-                && usage.stateBytes() >= parallelCount * STATE_BYTES_PER_PARALLEL_QUERY;
+    @GuardedBy("this")
+    private int comparePermits(Permit permit, Permit other) {
+        int order = permitCounts.compare(permit.share.owner(), other.share.owner());
+        if (order == 0) {
+            order = permitCountsByShare.getOrDefault(permit.share, 0) - permitCountsByShare.getOrDefault(other.share, 0);
+        }
+        if (order == 0) {
+            order = Long.compare(permit.waitStartMicros, other.waitStartMicros);
+        }
+        return order != 0 || permit.waitStartMicros == 0 ? order : Long.compare(permit.permitId, other.permitId);
     }
 
     @GuardedBy("this")
-    private void grantPermit(Permit permit, List<Permit> granted) {
+    private void grantPermit(Permit permit, List<CompletableFuture<Void>> granted) {
         waiters.remove(permit);
         countPermit(permit, 1);
-        granted.add(permit);
+        granted.add(permit.grantFuture);
     }
 
     @GuardedBy("this")
     private void countPermit(Permit permit, int delta) {
         grantedBytes += delta * permit.byteCount;
         permitCounts.addAmount(permit.share.owner(), delta);
-        Usage usage = usagesByShare.getOrDefault(permit.share, Usage.NONE);
-        if (usage.permitCount() + delta == 0) {
-            usagesByShare.remove(permit.share);
-        } else {
-            usagesByShare.put(
-                    permit.share,
-                    new Usage(usage.permitCount() + delta, usage.stateBytes() + delta * permit.stateBytes));
-        }
+        permitCountsByShare.merge(permit.share, delta, (count, _) -> count + delta == 0 ? null : count + delta);
     }
 }

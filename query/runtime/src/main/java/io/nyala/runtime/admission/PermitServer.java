@@ -6,6 +6,7 @@ import io.nyala.rpc.InboundMessage;
 import io.nyala.rpc.Registration;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.worker.NodeAssignment;
+import io.nyala.worker.proto.PermitRelease;
 import io.nyala.worker.proto.PermitRequest;
 import io.nyala.worker.proto.PermitResponse;
 import io.nyala.worker.proto.ResourceRequest;
@@ -31,23 +32,20 @@ public final class PermitServer {
     /** A query can grow at its first page, which is then copied to a batch, and that batch is encoded. */
     private static final int IN_FLIGHT_COPY_COUNT = 3;
 
-    /** A coordinator's hold on a permit. It ends with the connection, so a coordinator that has gone holds nothing. */
-    private record Hold(CompletableFuture<Void> grantFuture, List<Registration> registrations) {}
-
     private final RpcTransport transport;
     private final PermitQueue queue;
-    /** By permit id. Confined to the control loop. */
-    private final Map<Long, Hold> holds = new HashMap<>();
+    /**
+     * The coordinators' holds, by permit id. Each ends with its connection, so a coordinator that has gone holds nothing.
+     * Confined to the control loop.
+     */
+    private final Map<Long, List<Registration>> holds = new HashMap<>();
 
     /** Registers its message handlers with transport. measuredBytes returns the worker's memory that cannot be spilled. */
     public PermitServer(RpcTransport transport, long capacityBytes, int threadCount, LongSupplier measuredBytes) {
         this.transport = transport;
         queue = new PermitQueue(capacityBytes, threadCount, transport.getControlLoop(), measuredBytes);
         transport.registerHandler(ACQUIRE, this::receiveAcquire);
-        transport.registerHandler(
-                RELEASE,
-                message -> releaseHold(
-                        message.parsePayload(ResourceRequest.parser()).getPermitId()));
+        transport.registerHandler(RELEASE, message -> receiveRelease(message.parsePayload(PermitRelease.parser())));
     }
 
     /**
@@ -123,7 +121,7 @@ public final class PermitServer {
     /** The caller releases the permit whether or not it is granted. */
     private boolean acquireWithoutWaiting(ResourceRequest resources, long stateBytes) {
         boolean isGranted = queue.acquirePermit(
-                        resources, stateBytes, isReserved(resources.getAdmission()) || !resources.getIsRestartable())
+                        resources, stateBytes, Long.MAX_VALUE, isReserved(resources.getAdmission()) || !resources.getIsRestartable())
                 .isDone();
         if (isGranted) {
             queue.recordStart(resources.getPermitId());
@@ -139,31 +137,46 @@ public final class PermitServer {
     private void receiveAcquire(InboundMessage message) {
         PermitRequest request = message.parsePayload(PermitRequest.parser());
         long permitId = request.getResources().getPermitId();
-        Hold hold = holds.get(permitId);
-        if (hold == null) {
-            hold = new Hold(
-                    queue.acquirePermit(request.getResources(), request.getStateBytes(), false), new ArrayList<>(2));
-            holds.put(permitId, hold);
-            hold.registrations().add(message.getConnection().watch());
-            hold.registrations().add(message.getConnection().addCloseListener(_ -> releaseHold(permitId)));
+        CompletableFuture<Void> grantFuture;
+        if (holds.containsKey(permitId)) {
+            grantFuture = queue.requestGrant(permitId, false);
         } else {
-            queue.grantDuePermits();
+            grantFuture = queue.acquirePermit(
+                    request.getResources(), request.getStateBytes(), request.getWaitStartMicros(), false);
+            List<Registration> registrations = new ArrayList<>(2);
+            holds.put(permitId, registrations);
+            registrations.add(message.getConnection().watch());
+            registrations.add(message.getConnection().addCloseListener(_ -> releaseHold(permitId)));
         }
-        CompletableFuture<Boolean> answer = hold.grantFuture().thenApply(_ -> true);
+        CompletableFuture<Boolean> answer = grantFuture.thenApply(_ -> true);
         if (!answer.isDone() && request.getMayWait()) {
             transport.getControlLoop().schedule(POLL_INTERVAL, () -> answer.complete(false));
         } else if (answer.complete(false)) {
-            releaseHold(permitId);
+            deferHold(permitId);
         }
         message.respondWhenComplete(answer.thenApply(
                 isGranted -> PermitResponse.newBuilder().setIsGranted(isGranted).build()));
     }
 
+    private void receiveRelease(PermitRelease release) {
+        if (release.getIsDeferred()) {
+            deferHold(release.getPermitId());
+        } else {
+            releaseHold(release.getPermitId());
+        }
+    }
+
+    private void deferHold(long permitId) {
+        if (holds.containsKey(permitId)) {
+            queue.deferPermit(permitId);
+        }
+    }
+
     private void releaseHold(long permitId) {
         transport.getControlLoop().checkInLoop();
-        Hold hold = holds.remove(permitId);
-        if (hold != null) {
-            hold.registrations().forEach(Registration::close);
+        List<Registration> registrations = holds.remove(permitId);
+        if (registrations != null) {
+            registrations.forEach(Registration::close);
             queue.releasePermit(permitId);
         }
     }

@@ -109,11 +109,7 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
      * @param nodeCount the nodes of the attempt
      */
     public static boolean isBackground(ResourceRequest resources, int nodeCount) {
-        // A short query that has waited for the memory of its pages must not also wait for the time slices of long
-        // ones.
-        boolean isShort = resources.getIsUnderestimated() && resources.getInFlightBytes() > 0;
-        return (PermitServer.isReserved(resources.getAdmission()) && !isShort)
-                || (double) resources.getExpressionRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
+        return (double) resources.getExpressionRowCount() / nodeCount >= LARGE_ROW_COUNT / NODE_SHARE_DIVISOR;
     }
 
     /** Returns how long cheaper queries that arrive later may overtake this one, or 0 if it is not large. */

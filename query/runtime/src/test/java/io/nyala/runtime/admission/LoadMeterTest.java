@@ -40,6 +40,17 @@ class LoadMeterTest {
         assertThat(LoadMeter.isClusterSaturated(createView(6, load))).isFalse();
     }
 
+    /** Each has used 100 ms. A pool of 1.5 GiB per processor admits 18 per processor with permits of 64 MiB. */
+    @Test
+    void admittedLargeQueriesThatWaitForProcessorsCauseShedding() {
+        assertThat(createMonitor(createView(WORKER_COUNT, measureLoad(5, SECOND_NANOS / 10)), 60)
+                        .isShedding())
+                .isFalse();
+        assertThat(createMonitor(createView(WORKER_COUNT, measureLoad(18, SECOND_NANOS / 10)), 60)
+                        .isShedding())
+                .isTrue();
+    }
+
     @Test
     void aBacklogOfTheDisksCongestsTheClusterWithoutProcessorDemand() {
         LoadMeter meter = new LoadMeter(nowNanos::get, 1);

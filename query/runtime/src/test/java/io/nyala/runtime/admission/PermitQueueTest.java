@@ -43,16 +43,70 @@ class PermitQueueTest {
     }
 
     @Test
-    void aLargePoolRunsFewQueriesOfOneShareAndLetsOtherSharesOvertake() {
-        queue = new PermitQueue(15L << 30, 4, nowNanos::get, measuredBytes::get);
-        IntStream.range(0, 64).forEach(_ -> acquirePermit(1, 8, 32 << 20, Admission.RESERVED));
-        assertThat(queue.getGrantedCount()).isEqualTo(6);
+    void onlyMemoryLimitsTheQueriesOfOneShare() {
+        queue = new PermitQueue(6L << 30, 4, nowNanos::get, measuredBytes::get);
+        IntStream.range(0, 100).forEach(_ -> acquirePermit(1, 8, 32 << 20, Admission.RESERVED));
+        assertThat(queue.getGrantedCount()).as("4.5 GiB in permits of 64 MiB").isEqualTo(72);
 
-        IntStream.range(0, 10).forEach(_ -> acquirePermit(1, 7, 0, Admission.RESERVED));
-        assertThat(queue.getGrantedCount()).isEqualTo(16);
+        IntStream.range(0, 10).forEach(_ -> acquirePermit(2, 8, 0, Admission.RESERVED));
         queue.releasePermit(0);
-        assertThat(grants.get(6)).isDone();
-        assertThat(grants.get(7)).isNotDone();
+        assertThat(grants.get(72)).isNotDone();
+        assertThat(grants.subList(100, 102)).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void laterQueriesLeaveRoomForOneOfManyDeferredPermits() {
+        for (int permitId = 0; permitId < 20; permitId++) {
+            acquirePermit(1, 8, 0, Admission.RESERVED);
+            queue.deferPermit(permitId);
+        }
+        assertThat(queue.getGrantedCount()).isZero();
+
+        IntStream.range(0, 20).forEach(_ -> acquirePermit(1, 8, 0, Admission.RESERVED));
+        assertThat(queue.getGrantedCount()).isEqualTo(8);
+        assertThat(queue.requestGrant(1, false)).isNotDone();
+        assertThat(queue.requestGrant(0, false)).isDone();
+    }
+
+    @Test
+    void aDeferredPermitDoesNotDelayAnOwnerWithFewerPermits() {
+        acquirePermit(1, 8, 0, Admission.RESERVED);
+        acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
+        queue.deferPermit(1);
+
+        assertThat(acquirePermit(2, 8, 0, Admission.RESERVED)).isDone();
+        assertThat(acquirePermit(1, 8, 0, Admission.RESERVED)).isNotDone();
+    }
+
+    @Test
+    void theRoomForADeferredPermitLastsLongerWithEachRound() {
+        acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
+        queue.deferPermit(0);
+        assertThat(acquirePermit(1, 8, 0, Admission.RESERVED)).isNotDone();
+        passMeasuredAge();
+        assertThat(grants.get(1)).isDone();
+
+        queue.releasePermit(1);
+        queue.deferPermit(0);
+        acquirePermit(1, 8, 0, Admission.RESERVED);
+        passMeasuredAge();
+        assertThat(grants.get(2)).isNotDone();
+        passMeasuredAge();
+        assertThat(grants.get(2)).isDone();
+    }
+
+    /** Such a coordinator holds permits while it waits, so a deferred permit before its own could cause a deadlock. */
+    @Test
+    void aRequestWithoutAWaitStartPrecedesDeferredPermits() {
+        acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
+        queue.deferPermit(0);
+        ResourceRequest resources = ResourceRequest.newBuilder()
+                .setPermitId(1)
+                .setRoleId(1)
+                .setAdmission(Admission.RESERVED)
+                .build();
+
+        assertThat(queue.acquirePermit(resources, 0, 0, false)).isDone();
     }
 
     @Test
@@ -82,7 +136,7 @@ class PermitQueueTest {
     void aForcedPermitExceedsTheCapacityAndLastsUntilItsLastHolderEnds() {
         acquirePermit(1, 8, 0, Admission.EXCLUSIVE);
         CompletableFuture<Void> waiting = acquirePermit(1, 8, 0, Admission.RESERVED);
-        queue.acquirePermit(ResourceRequest.newBuilder().setPermitId(1).build(), 0, true);
+        queue.acquirePermit(ResourceRequest.newBuilder().setPermitId(1).build(), 0, Long.MAX_VALUE, true);
         assertThat(waiting).isDone();
 
         queue.releasePermit(1);
@@ -147,7 +201,7 @@ class PermitQueueTest {
                 .setSizeClass(sizeClass)
                 .setAdmission(admission)
                 .build();
-        grants.add(queue.acquirePermit(resources, stateBytes, false));
+        grants.add(queue.acquirePermit(resources, stateBytes, 1L + grants.size(), false));
         return grants.getLast();
     }
 }

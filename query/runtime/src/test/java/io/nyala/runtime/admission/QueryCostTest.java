@@ -15,6 +15,8 @@ import io.nyala.worker.proto.ResourceRequest;
 import io.nyala.worker.proto.ResourceRequest.Admission;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryCostTest {
     private static final Role ROLE = new Role(1, "kim", false, true, null, List.of());
@@ -56,13 +58,15 @@ class QueryCostTest {
                 List.of(expression)));
     }
 
-    @Test
-    void aShortQueryThatWaitedForTheMemoryOfItsPagesStaysOutOfTheLongLane() {
-        ResourceRequest request = new QueryCost(6000, 0, List.of(0L)).createRequest(ROLE, Admission.RESERVED);
-        assertThat(QueryCost.isBackground(request, 1)).isTrue();
-        assertThat(QueryCost.isBackground(
-                        request.toBuilder().setInFlightBytes(1 << 20).build(), 1))
-                .isFalse();
+    @ParameterizedTest
+    @CsvSource({"6000, 0, RESERVED", "6000, 1048576, RESERVED", "5e8, 0, RESERVED", "5e8, 0, EXCLUSIVE"})
+    void aQueryThatWaitedForMemoryStaysOutOfTheLongLane(double rowCount, long inFlightBytes, Admission admission) {
+        ResourceRequest request = new QueryCost(rowCount, 0, List.of(0L))
+                .createRequest(ROLE, admission).toBuilder()
+                        .setInFlightBytes(inFlightBytes)
+                        .build();
+
+        assertThat(QueryCost.isBackground(request, 1)).isFalse();
     }
 
     @Test

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real permit servers and clients, with queries that need overlapping sets of workers at the same time. */
@@ -41,6 +42,7 @@ class PermitSimulationTest {
     private final Map<WorkerInfo, Integer> runningQuarters = new HashMap<>();
     private Simulator simulator;
     private SimulatedNetwork network;
+    private int startedCount;
     private int finishedCount;
 
     @RepeatedTest(40)
@@ -70,9 +72,9 @@ class PermitSimulationTest {
         Map<WorkerInfo, Long> workers = servers.keySet().stream().collect(Collectors.toMap(worker -> worker, _ -> 0L));
         SimulatedTransport holder = network.getProcess("worker-3");
         CompletableFuture<Void> held =
-                new PermitClient(holder, createRequest(1, Admission.EXCLUSIVE)).acquirePermits(workers);
+                createClient(holder, createRequest(1, Admission.EXCLUSIVE)).acquirePermits(workers);
         simulator.runUntil("the first query runs", TIMEOUT, held::isDone);
-        CompletableFuture<Void> waiting = new PermitClient(
+        CompletableFuture<Void> waiting = createClient(
                         network.getProcess("worker-5"), createRequest(2, Admission.RESERVED))
                 .acquirePermits(workers);
         simulator.runFor(Duration.ofMinutes(1));
@@ -84,6 +86,48 @@ class PermitSimulationTest {
             holder.pauseProcess();
         }
         simulator.runUntil("the second query runs", Duration.ofSeconds(12), waiting::isDone);
+    }
+
+    @Test
+    void queriesThatWaitForOneWorkerHoldNoPermitOnTheOthers() {
+        startCluster(1);
+        SimulatedTransport coordinator = network.getProcess("worker-0");
+        WorkerInfo fullWorker = List.copyOf(servers.keySet()).get(9);
+        WorkerInfo otherWorker = List.copyOf(servers.keySet()).get(1);
+        PermitClient holder = createClient(coordinator, createRequest(0, Admission.EXCLUSIVE));
+        simulator.runUntil("one worker is full", TIMEOUT, holder.acquirePermits(Map.of(fullWorker, 0L))::isDone);
+        for (int index = 1; index <= 20; index++) {
+            PermitClient client = createClient(coordinator, createRequest(3 * index, Admission.RESERVED));
+            client.acquirePermits(createWideQueryBytes()).thenRun(() -> {
+                client.close();
+                finishedCount++;
+            });
+        }
+        simulator.runFor(Duration.ofSeconds(2));
+        servers.forEach((worker, server) ->
+                assertThat(server.getGrantedCount()).as(worker.name()).isEqualTo(worker.equals(fullWorker) ? 1 : 0));
+
+        CompletableFuture<Void> narrowGrant = createClient(coordinator, createRequest(300, Admission.RESERVED))
+                .acquirePermits(Map.of(otherWorker, Long.MAX_VALUE));
+        simulator.runUntil("a query on another worker runs", Duration.ofMillis(100), narrowGrant::isDone);
+        holder.close();
+        simulator.runUntil("the wide queries have run", TIMEOUT, () -> finishedCount == 20);
+    }
+
+    /** The longer queries outlast the first deferral. */
+    @ParameterizedTest
+    @CsvSource({"RESERVED, 1", "EXCLUSIVE, 1", "RESERVED, 30", "EXCLUSIVE, 30"})
+    void aStandingQueueOnEveryWorkerDoesNotStarveAWideQuery(Admission admission, int maxQuerySeconds) {
+        startCluster(1);
+        Duration maxDuration = Duration.ofSeconds(maxQuerySeconds);
+        for (int clientIndex = 0; clientIndex < 6; clientIndex++) {
+            servers.keySet().forEach(worker -> repeatQueries(worker, maxDuration));
+        }
+        simulator.runFor(maxDuration);
+        CompletableFuture<Void> grant = createClient(network.getProcess("worker-1"), createRequest(0, admission))
+                .acquirePermits(createWideQueryBytes());
+
+        simulator.runUntil("the wide query runs", maxDuration.multipliedBy(5), grant::isDone);
     }
 
     /** OverloadTest shows this on real workers, but cannot bound its time. */
@@ -98,7 +142,7 @@ class PermitSimulationTest {
                     .setRoleId(starts.size())
                     .setIsUnderestimated(true)
                     .build();
-            starts.add(new PermitClient(network.getProcess("worker-1"), resources)
+            starts.add(createClient(network.getProcess("worker-1"), resources)
                     .acquirePermits(Map.of(server.getKey(), 0L))
                     .thenApply(_ -> server.getValue().startAttempt(createAssignment(resources), GrownQuery::new)));
         }
@@ -158,7 +202,7 @@ class PermitSimulationTest {
     private void runQuery(ResourceRequest resources, Map<WorkerInfo, Long> workers) {
         SimulatedTransport coordinator =
                 network.getProcess("worker-" + simulator.getRandom().nextInt(WORKER_COUNT));
-        PermitClient client = new PermitClient(coordinator, resources);
+        PermitClient client = createClient(coordinator, resources);
         CompletableFuture<Void> grant = client.acquirePermits(workers);
         Runnable finish = () -> {
             client.close();
@@ -178,6 +222,27 @@ class PermitSimulationTest {
                 finish.run();
             });
         }));
+    }
+
+    /** Queries that begin to wait in the same 10 ms have the same time, as with a coarse clock. */
+    private PermitClient createClient(SimulatedTransport coordinator, ResourceRequest resources) {
+        return new PermitClient(
+                coordinator, resources, 1 + coordinator.getControlLoop().getNanos() / 10_000_000);
+    }
+
+    /** Runs queries of role 0 on worker, one after another, each for up to maxDuration. */
+    private void repeatQueries(WorkerInfo worker, Duration maxDuration) {
+        SimulatedTransport coordinator = network.getProcess("worker-0");
+        PermitClient client = createClient(coordinator, createRequest(3 * ++startedCount, Admission.RESERVED));
+        client.acquirePermits(Map.of(worker, Long.MAX_VALUE))
+                .thenRun(() -> simulator.schedule(simulator.chooseDuration(maxDuration), () -> {
+                    client.close();
+                    repeatQueries(worker, maxDuration);
+                }));
+    }
+
+    private Map<WorkerInfo, Long> createWideQueryBytes() {
+        return servers.keySet().stream().collect(Collectors.toMap(worker -> worker, _ -> Long.MAX_VALUE));
     }
 
     private static ResourceRequest createRequest(int permitId, Admission admission) {
