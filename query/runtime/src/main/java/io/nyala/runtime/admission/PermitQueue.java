@@ -315,7 +315,8 @@ final class PermitQueue {
     private int comparePermits(Permit permit, Permit other) {
         int order = permitCounts.compare(permit.share.owner(), other.share.owner());
         if (order == 0) {
-            order = permitCountsByShare.getOrDefault(permit.share, 0) - permitCountsByShare.getOrDefault(other.share, 0);
+            order = permitCountsByShare.getOrDefault(permit.share, 0)
+                    - permitCountsByShare.getOrDefault(other.share, 0);
         }
         if (order == 0) {
             order = Long.compare(permit.waitStartMicros, other.waitStartMicros);

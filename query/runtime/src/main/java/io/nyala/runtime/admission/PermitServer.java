@@ -121,7 +121,10 @@ public final class PermitServer {
     /** The caller releases the permit whether or not it is granted. */
     private boolean acquireWithoutWaiting(ResourceRequest resources, long stateBytes) {
         boolean isGranted = queue.acquirePermit(
-                        resources, stateBytes, Long.MAX_VALUE, isReserved(resources.getAdmission()) || !resources.getIsRestartable())
+                        resources,
+                        stateBytes,
+                        Long.MAX_VALUE,
+                        isReserved(resources.getAdmission()) || !resources.getIsRestartable())
                 .isDone();
         if (isGranted) {
             queue.recordStart(resources.getPermitId());

@@ -7,7 +7,6 @@ import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Registration;
-import io.nyala.runtime.admission.LoadMeter;
 import io.nyala.runtime.history.AttemptProfile;
 import io.nyala.runtime.history.ProfileCollector;
 import io.nyala.runtime.schedule.Exclusions;
@@ -80,7 +79,8 @@ final class Attempt {
     private final List<Node> nodes;
     private final LatenessDetector lateness;
     private final StartEncoder encoder;
-    private final ScanTracker scans;
+    private final ScanTracker scans = new ScanTracker();
+    private final CpuSamples cpuSamples;
     private final BackupScans backups;
     private final ProfileCollector collector;
     private final long startNanos;
@@ -109,7 +109,9 @@ final class Attempt {
         this.startNanos = runtime.getNanos();
         this.encoder = new StartEncoder(
                 attemptId, writeId, environment.queryId(), List.copyOf(environment.suspectNames()), request, schedule);
-        this.scans = new ScanTracker(runtime.getTailFactor());
+        this.cpuSamples = new CpuSamples(schedule.participants().stream()
+                .mapToDouble(Participant::getCpuNanos)
+                .toArray());
         this.collector = new ProfileCollector(
                 schedule.participants().stream()
                         .map(participant -> participant.getWorker().name())
@@ -191,21 +193,30 @@ final class Attempt {
         pausedNanos += nanos;
     }
 
-    /** Gives the files of each late node also to other replicas, outside exclusions. */
+    /**
+     * Gives the files of each late node also to other replicas: those outside exclusions that are neither pending nor
+     * backlogged. If a group has not finished by the node's next deadline and the rows are the cause, it is cancelled.
+     */
     void startDueBackups(Exclusions exclusions) {
-        List<Integer> lateIndexes = scans.takeLateNodes(getElapsedNanos() - pausedNanos);
-        if (lateIndexes.isEmpty()
-                || LoadMeter.isClusterSaturated(runtime.getMembership().getView())) {
+        List<ScanTracker.LateNode> lateNodes = scans.takeLateNodes(getElapsedNanos() - pausedNanos);
+        if (lateNodes.isEmpty()) {
             return;
         }
         Exclusions backupExclusions = exclusions.createCopy();
-        for (int nodeIndex = 1; nodeIndex < nodes.size(); nodeIndex++) {
-            if (scans.isPending(nodeIndex)) {
-                backupExclusions.avoidWorker(getWorker(nodeIndex).name());
+        runtime.listBackloggedWorkers().forEach(backupExclusions::excludeWorker);
+        scans.streamUndeliveredIndexes().mapToObj(this::getWorker).forEach(backupExclusions::excludeWorker);
+        for (ScanTracker.LateNode late : lateNodes) {
+            int nodeIndex = late.nodeIndex();
+            if (!late.isSilent() && backups.hasGroup(nodeIndex) && cpuSamples.hasCostlyRows(nodeIndex)) {
+                backups.cancelScans(
+                        createReference().toBuilder()
+                                .setRequestsStatistics(true)
+                                .build(),
+                        index -> index == nodeIndex);
+            } else {
+                backups.startGroup(late, cpuSamples.getCpuNanos(nodeIndex), backupExclusions.createCopy());
             }
-        }
-        for (int nodeIndex : lateIndexes) {
-            backups.startGroup(nodeIndex, backupExclusions.createCopy());
+            sendProbe(nodeIndex);
             runtime.getMembership().checkLatePeer(getWorker(nodeIndex));
         }
     }
@@ -215,7 +226,8 @@ final class Attempt {
         lateness.takeDueProbes(getLatenessNanos(getElapsedNanos())).forEach(this::sendProbe);
         return lateness.findLateNodes(
                 getLatenessNanos(getElapsedNanos()),
-                nodeIndex -> runtime.isFlagged(getWorker(nodeIndex).name()));
+                nodeIndex -> runtime.isFlagged(getWorker(nodeIndex).name()),
+                cpuSamples::hasCostlyRows);
     }
 
     /** Once per SAMPLE_INTERVAL_NANOS, returns the figures received so far, and asks the running nodes for new ones. */
@@ -322,7 +334,7 @@ final class Attempt {
             }
             completeNode(node);
         }
-        backups.cancelScans(reference);
+        backups.cancelScans(reference, _ -> true);
         runtime.getHost().cancelAttempt(reference);
     }
 
@@ -359,6 +371,7 @@ final class Attempt {
         if (report.hasStatistics()) {
             long arrivalNanos = elapsedNanos - report.getStatistics().getElapsedNanos();
             node.hasStatistics = true;
+            cpuSamples.recordSample(report.getNodeIndex(), report.getStatistics(), true);
             runtime.getLatencies().recordLatency(node.worker.name(), arrivalNanos - node.sentNanos - pausedNanos);
             lateness.recordFinish(report.getNodeIndex(), getLatenessNanos(elapsedNanos));
         }
@@ -401,6 +414,8 @@ final class Attempt {
             return;
         }
         collector.recordSample(nodeIndex, node.sentNanos, statistics);
+        cpuSamples.recordSample(nodeIndex, statistics, false);
+        scans.recordAnswer(nodeIndex);
         lateness.recordProgress(nodeIndex, getLatenessNanos(getElapsedNanos()), statistics.getAreScansFinished(), (long)
                 ((double) statistics.getStarvedNanos() / tailFactor));
     }

@@ -20,6 +20,7 @@ import io.nyala.worker.FragmentHost;
 import io.nyala.worker.exchange.MessageTypes;
 import io.nyala.worker.proto.NodeReport;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -60,7 +61,7 @@ public final class AttemptRuntime {
         this.membership = membership;
         this.host = host;
         this.processorCount = processorCount;
-        this.backupBudget = new TokenBucket(0.15, 500e6 * processorCount);
+        this.backupBudget = new TokenBucket(0.05, 500e6 * processorCount);
         this.history = new SchedulingHistory(transport.getControlLoop());
         transport.registerHandler(
                 MessageTypes.REPORT, message -> receiveReport(message.parsePayload(NodeReport.parser())));
@@ -151,6 +152,13 @@ public final class AttemptRuntime {
     boolean isFlagged(String workerName) {
         WorkerInfo worker = membership.getView().findWorker(workerName);
         return worker != null && (worker.slow() || worker.state() != WorkerState.ALIVE);
+    }
+
+    /** Returns the workers that should get no repeated work. */
+    List<WorkerInfo> listBackloggedWorkers() {
+        return membership.getView().getAvailableWorkers().stream()
+                .filter(history.loadTrends()::isBacklogged)
+                .toList();
     }
 
     double getTailFactor() {

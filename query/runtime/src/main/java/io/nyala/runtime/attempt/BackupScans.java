@@ -16,6 +16,7 @@ import io.nyala.worker.proto.NodeReport;
 import io.nyala.worker.proto.StartRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class BackupScans {
     private static final double START_NANOS = 2_000_000;
 
     private static final class Backup {
+        final int nodeIndex;
         final BackupSpec spec;
         final WorkerInfo worker;
 
@@ -35,8 +37,10 @@ final class BackupScans {
 
         boolean hasStatistics;
         boolean isEnded;
+        boolean isCancelled;
 
-        Backup(BackupSpec spec, WorkerInfo worker) {
+        Backup(int nodeIndex, BackupSpec spec, WorkerInfo worker) {
+            this.nodeIndex = nodeIndex;
             this.spec = spec;
             this.worker = worker;
         }
@@ -66,11 +70,19 @@ final class BackupScans {
         this.collector = collector;
     }
 
-    /** Starts a group for nodeIndex, unless the budget is spent or a file has no replica outside exclusions. */
-    void startGroup(int nodeIndex, Exclusions exclusions) {
+    /**
+     * Starts a group for the late node, unless the budget is spent or a file has no replica outside exclusions. The work of a
+     * silent node is not being done, so its group is not charged.
+     *
+     * @param usedCpuNanos the processor time that the node has reported, which may exceed its estimate
+     */
+    void startGroup(ScanTracker.LateNode late, long usedCpuNanos, Exclusions exclusions) {
+        int nodeIndex = late.nodeIndex();
         Participant lateNode = schedule.participants().get(nodeIndex);
         for (Backup backup : backups) {
-            if (!backup.isEnded || !backup.hasStatistics) {
+            if (!backup.hasStatistics && backup.nodeIndex == nodeIndex) {
+                exclusions.excludeWorker(backup.worker);
+            } else if (!backup.isEnded || !backup.hasStatistics) {
                 exclusions.avoidWorker(backup.worker.name());
             }
         }
@@ -79,9 +91,8 @@ final class BackupScans {
                 schedule,
                 lateNode,
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
-        if (members.isEmpty()
-                || !runtime.getBackupBudget()
-                        .acquireTokens(getPriceFactor(lateNode) * getCostNanos(lateNode, members.size()))) {
+        double costNanos = Math.max(getCostNanos(lateNode, members.size()), (double) usedCpuNanos);
+        if (members.isEmpty() || (!late.isSilent() && !runtime.getBackupBudget().acquireTokens(costNanos))) {
             return;
         }
         BackupSpec.Builder spec = BackupSpec.newBuilder().setGroupId(++groupCount);
@@ -90,7 +101,8 @@ final class BackupScans {
                     fragmentId, encoder.getTally(fragmentId, lateNode).fileCount());
         }
         for (Participant member : members) {
-            Backup backup = new Backup(spec.setBackupId(backups.size() + 1).build(), member.getWorker());
+            Backup backup =
+                    new Backup(nodeIndex, spec.setBackupId(backups.size() + 1).build(), member.getWorker());
             backups.add(backup);
             collector.addBackup(nodeIndex, groupCount);
             ByteBuf payload = encoder.encodeBackup(nodeIndex, member, backup.spec);
@@ -109,7 +121,7 @@ final class BackupScans {
     boolean recordReport(NodeReport report) {
         Backup backup = backups.get(report.getBackupId() - 1);
         backup.isEnded |= report.getIsComplete() || report.hasFailure();
-        if (!report.hasStatistics()) {
+        if (!report.hasStatistics() || backup.isCancelled) {
             return false;
         }
         backup.hasStatistics = true;
@@ -117,13 +129,24 @@ final class BackupScans {
                 .allMatch(other -> other.spec.getGroupId() != backup.spec.getGroupId() || other.hasStatistics);
     }
 
-    void cancelScans(AttemptReference attempt) {
+    /** Whether a group has been started for nodeIndex. */
+    boolean hasGroup(int nodeIndex) {
+        return backups.stream().anyMatch(backup -> backup.nodeIndex == nodeIndex);
+    }
+
+    /** Cancels the running backup scans of the late nodes whose index satisfies isSelected. */
+    void cancelScans(AttemptReference attempt, IntPredicate isSelected) {
         for (Backup backup : backups) {
+            if (backup.isEnded || !isSelected.test(backup.nodeIndex)) {
+                continue;
+            }
+            backup.isEnded = true;
+            backup.isCancelled = true;
             AttemptReference reference =
                     attempt.toBuilder().setBackupId(backup.spec.getBackupId()).build();
-            if (!backup.isEnded && backup.connection != null) {
+            if (backup.connection != null) {
                 backup.connection.send(MessageTypes.CANCEL, reference);
-            } else if (!backup.isEnded) {
+            } else {
                 runtime.getHost().cancelAttempt(reference);
             }
         }
@@ -132,14 +155,6 @@ final class BackupScans {
     /** Returns what the replaceable fragments of node cost the cluster when workerCount workers share them. */
     static double getCostNanos(Participant node, int workerCount) {
         return node.getReplaceableCpuNanos() + workerCount * START_NANOS;
-    }
-
-    /**
-     * Many late nodes mean a burst, in which backup scans would make the other replicas late in turn, so each further group
-     * costs more. A flagged worker is not merely busy. See journal/backup-scans.md.
-     */
-    private double getPriceFactor(Participant lateNode) {
-        return runtime.isFlagged(lateNode.getWorker().name()) ? 1 : Math.pow(groupCount + 1, 2);
     }
 
     private String getCoordinatorName() {

@@ -91,8 +91,9 @@ final class LatenessDetector {
      * Names no node if many are slow, which is overload. Silent nodes may be as many as a rack.
      *
      * @param isFlagged whether the membership view marks a node as slow or suspect, which shortens its probe's timeout
+     * @param hasCostlyRows whether a node's rows explain its time, so that another attempt would take as long
      */
-    LateNodes findLateNodes(long nowNanos, IntPredicate isFlagged) {
+    LateNodes findLateNodes(long nowNanos, IntPredicate isFlagged, IntPredicate hasCostlyRows) {
         if (nowNanos < PROBE_DELAY_NANOS) {
             return new LateNodes(List.of(), false);
         }
@@ -127,7 +128,7 @@ final class LatenessDetector {
                                         expectedNanos * PEER_TIME_FACTOR);
                 boolean isStarved = scanners.size() <= MIN_PEER_COUNT
                         && node.starvedNanos >= Math.max(MIN_LATENESS_NANOS, nowNanos / 2);
-                if (isBehindPeers || isStarved) {
+                if ((isBehindPeers && !hasCostlyRows.test(nodeIndex)) || isStarved) {
                     slowIndexes.add(nodeIndex);
                 }
             }

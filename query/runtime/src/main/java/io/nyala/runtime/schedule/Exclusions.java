@@ -33,6 +33,10 @@ public final class Exclusions {
         failedNodes.add(node);
     }
 
+    public void excludeWorker(WorkerInfo worker) {
+        excludeNode(new NodeIdentity(worker.name(), worker.incarnation()));
+    }
+
     /** A later attempt uses this worker only for files that no other usable worker has. */
     public void avoidWorker(String workerName) {
         avoidedNames.add(workerName);

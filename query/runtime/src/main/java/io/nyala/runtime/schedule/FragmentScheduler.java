@@ -14,7 +14,6 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.ScanCost;
 import io.nyala.plan.ShuffleSizing;
 import io.nyala.plan.routing.BoundsRouting;
-import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.cache.FileAffinity;
 import io.nyala.runtime.schedule.Schedule.ReplicatedFile;
 import java.util.ArrayList;
@@ -86,7 +85,7 @@ public final class FragmentScheduler {
      */
     public static List<Participant> placeBackups(
             DistributedPlan plan, Schedule schedule, Participant lateNode, SchedulingInput input) {
-        input.exclusions().excludeNode(new NodeIdentity(lateNode.worker.name(), lateNode.worker.incarnation()));
+        input.exclusions().excludeWorker(lateNode.worker);
         FragmentScheduler scheduler =
                 new FragmentScheduler(plan, scanId -> lateNode.filesByScanId.getOrDefault(scanId, List.of()), input);
         Set<Participant> members = new LinkedHashSet<>();

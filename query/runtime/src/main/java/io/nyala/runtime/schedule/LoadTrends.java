@@ -21,6 +21,8 @@ public final class LoadTrends {
 
     private static final int BACKLOG_PER_MEDIAN = 8;
 
+    private static final long BACKLOGGED_LOAD_PER_MEDIAN = 4;
+
     private static final double GAIN = 1.5;
 
     private record Trend(double logarithm, double slowdown) {}
@@ -46,6 +48,12 @@ public final class LoadTrends {
             newTrends.put(worker.name(), new Trend(logarithm, Math.exp(GAIN * logarithm)));
         }
         trends = newTrends;
+    }
+
+    /** Whether worker has a queue that is far longer than most workers', or too long for repeated work in any cluster. */
+    public boolean isBacklogged(WorkerInfo worker) {
+        return worker.load()
+                >= Math.clamp(BACKLOGGED_LOAD_PER_MEDIAN * medianLoad, LoadLevels.OVERLOADED, LoadLevels.CONGESTED);
     }
 
     /** Returns the median of the latest loads. */

@@ -15,10 +15,22 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(10, 1);
         IntStream.range(1, 9).forEach(nodeIndex -> detector.recordFinish(nodeIndex, 50 * MILLIS));
 
-        assertThat(detector.findLateNodes(340 * MILLIS, _ -> false).nodeIndexes())
+        assertThat(detector.findLateNodes(340 * MILLIS, _ -> false, _ -> false).nodeIndexes())
                 .isEmpty();
-        assertThat(detector.findLateNodes(360 * MILLIS, _ -> false))
+        assertThat(detector.findLateNodes(360 * MILLIS, _ -> false, _ -> false))
                 .isEqualTo(new LatenessDetector.LateNodes(List.of(9), true));
+    }
+
+    @Test
+    void namesANodeWithCostlyRowsOnlyIfItIsSilent() {
+        LatenessDetector detector = createDetector(10, 1);
+        IntStream.range(1, 9).forEach(nodeIndex -> detector.recordFinish(nodeIndex, 50 * MILLIS));
+        assertThat(detector.findLateNodes(5000 * MILLIS, _ -> false, _ -> true).nodeIndexes())
+                .isEmpty();
+
+        detector.takeDueProbes(5000 * MILLIS);
+        assertThat(detector.findLateNodes(5300 * MILLIS, _ -> false, _ -> true).nodeIndexes())
+                .containsExactly(9);
     }
 
     @Test
@@ -26,7 +38,7 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(10, 20);
         IntStream.range(1, 9).forEach(nodeIndex -> detector.recordFinish(nodeIndex, 50 * MILLIS));
 
-        assertThat(detector.findLateNodes(2000 * MILLIS, _ -> false).nodeIndexes())
+        assertThat(detector.findLateNodes(2000 * MILLIS, _ -> false, _ -> false).nodeIndexes())
                 .isEmpty();
     }
 
@@ -35,7 +47,7 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(2, 1);
 
         assertThat(detector.takeDueProbes(120 * MILLIS)).containsExactly(1);
-        assertThat(detector.findLateNodes(320 * MILLIS, _ -> false))
+        assertThat(detector.findLateNodes(320 * MILLIS, _ -> false, _ -> false))
                 .isEqualTo(new LatenessDetector.LateNodes(List.of(1), false));
     }
 
@@ -45,7 +57,7 @@ class LatenessDetectorTest {
         detector.takeDueProbes(120 * MILLIS);
         detector.recordProgress(1, 125 * MILLIS, false, 0);
 
-        assertThat(detector.findLateNodes(5000 * MILLIS, _ -> false).nodeIndexes())
+        assertThat(detector.findLateNodes(5000 * MILLIS, _ -> false, _ -> false).nodeIndexes())
                 .isEmpty();
     }
 
@@ -54,7 +66,7 @@ class LatenessDetectorTest {
         LatenessDetector detector = createDetector(50, 1);
 
         assertThat(detector.takeDueProbes(120 * MILLIS)).hasSize(49);
-        assertThat(detector.findLateNodes(1000 * MILLIS, _ -> false).nodeIndexes())
+        assertThat(detector.findLateNodes(1000 * MILLIS, _ -> false, _ -> false).nodeIndexes())
                 .isEmpty();
     }
 

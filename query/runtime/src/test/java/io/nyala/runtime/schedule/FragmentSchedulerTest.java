@@ -383,6 +383,13 @@ class FragmentSchedulerTest {
                         assertThat(countFiles(schedule, worker.name())).isBetween(24, 40));
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 149, false", "0, 150, true", "100, 399, false", "100, 400, true", "600, 600, true"})
+    void aWorkerIsBackloggedFarAboveTheMedianLoadOrWhenItIsCongested(int medianLoad, int load, boolean isBacklogged) {
+        recordLoads(1, index -> index == 7 ? load : medianLoad);
+        assertThat(history.loadTrends().isBacklogged(workers.get(7))).isEqualTo(isBacklogged);
+    }
+
     private void recordLoads(int secondCount, IntUnaryOperator loadsByIndex) {
         for (int index = 0; index < WORKER_COUNT; index++) {
             WorkerInfo worker = workers.get(index);

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +38,18 @@ final class ModelExecution implements QueryHandle {
     private final CompletableFuture<Void> completionFuture = new CompletableFuture<>();
     private final List<FragmentRun> runs = new ArrayList<>();
     private final long startNanos;
+    private final int slowdown;
 
-    /** @param scanNanos returns the time that a file takes, or throws the error of its scan */
-    ModelExecution(ControlLoop controlLoop, ToLongFunction<ScanFile> scanNanos, List<FragmentAssignment> fragments) {
+    /**
+     * @param scanNanos returns the time that a file takes, or throws the error of its scan
+     * @param slowdown the elapsed time of a scan over its processor time
+     */
+    ModelExecution(
+            ControlLoop controlLoop,
+            ToLongFunction<ScanFile> scanNanos,
+            int slowdown,
+            List<FragmentAssignment> fragments) {
+        this.slowdown = slowdown;
         this.controlLoop = controlLoop;
         this.scanNanos = scanNanos;
         this.startNanos = controlLoop.getNanos();
@@ -63,13 +73,14 @@ final class ModelExecution implements QueryHandle {
 
     @Override
     public void cancelQuery(NyalaException cause) {
+        runs.forEach(FragmentRun::stopScan);
         completionFuture.completeExceptionally(cause);
     }
 
     @Override
     public ExecutionStatistics getStatistics() {
         return new ExecutionStatistics(
-                0,
+                runs.stream().mapToLong(FragmentRun::getScanNanos).sum() / slowdown,
                 0,
                 0,
                 0,
@@ -86,6 +97,8 @@ final class ModelExecution implements QueryHandle {
         private final Deque<ScanSplit> splits = new ArrayDeque<>();
         private final Deque<ExchangeSource> sources;
         private long endNanos;
+        private long endedScanNanos;
+        private OptionalLong scanStartNanos = OptionalLong.empty();
 
         FragmentRun(FragmentAssignment assignment) {
             this.assignment = assignment;
@@ -108,6 +121,7 @@ final class ModelExecution implements QueryHandle {
                     readSource(sources.element());
                 } else {
                     ScanFile file = splits.remove().file();
+                    scanStartNanos = OptionalLong.of(controlLoop.getNanos());
                     controlLoop.schedule(Duration.ofNanos(scanNanos.applyAsLong(file)), () -> finishScan(file));
                 }
             } catch (NyalaException e) {
@@ -115,7 +129,17 @@ final class ModelExecution implements QueryHandle {
             }
         }
 
+        long getScanNanos() {
+            return endedScanNanos + controlLoop.getNanos() - scanStartNanos.orElse(controlLoop.getNanos());
+        }
+
+        void stopScan() {
+            endedScanNanos = getScanNanos();
+            scanStartNanos = OptionalLong.empty();
+        }
+
         private void finishScan(ScanFile file) {
+            stopScan();
             try {
                 if (!completionFuture.isDone()) {
                     emitRows(createRows(file));

@@ -51,6 +51,8 @@ final class QueryCluster {
     final MembershipCluster membership;
     /** How many times longer than usual a worker's scans take. */
     final Map<String, Integer> slowdowns = new HashMap<>();
+    /** By file id, how many times the usual processor time its scan takes on any worker. */
+    final Map<Long, Integer> fileCosts = new HashMap<>();
     /** The error of a worker's scans. */
     final Map<String, NyalaException> scanErrors = new HashMap<>();
     /** Takes a worker's name and a file id. */
@@ -59,6 +61,10 @@ final class QueryCluster {
     /** The worker of each scan of a file, in order. */
     final List<String> scanningWorkerNames = new ArrayList<>();
 
+    /** The worker that has last begun to scan each file. */
+    final Map<Long, String> scannerNamesByFileId = new HashMap<>();
+
+    private final List<ModelExecution> executions = new ArrayList<>();
     private final Map<String, Worker> workers = new TreeMap<>();
     private final SpoolDirectory spools = new SpoolDirectory(
             Path.of("unused"),
@@ -80,7 +86,14 @@ final class QueryCluster {
         SimulatedTransport process = network.getProcess(name);
         FragmentHost host = new FragmentHost(new HostServices(
                 process,
-                (fragments, _) -> new ModelExecution(process, file -> startScan(name, file.fileId()), fragments),
+                (fragments, _) -> {
+                    executions.add(new ModelExecution(
+                            process,
+                            file -> startScan(name, file.fileId()),
+                            slowdowns.getOrDefault(name, 1),
+                            fragments));
+                    return executions.getLast();
+                },
                 new ExchangeService(process),
                 (_, _, _) -> {},
                 process,
@@ -111,6 +124,17 @@ final class QueryCluster {
                 .sum();
     }
 
+    long getReceivedStartCount(String workerName) {
+        return workers.get(workerName).host().getReceivedStartCount();
+    }
+
+    /** Returns the processor time of all scans so far, also of the cancelled ones. */
+    long sumCpuNanos() {
+        return executions.stream()
+                .mapToLong(execution -> execution.getStatistics().cpuNanos())
+                .sum();
+    }
+
     private long startScan(String name, long fileId) {
         if (isReplicaDamaged.test(name, fileId)) {
             throw new ReplicaFailureException(name, fileId, "it is corrupt", null);
@@ -119,7 +143,8 @@ final class QueryCluster {
             throw scanErrors.get(name);
         }
         scanningWorkerNames.add(name);
-        return FILE_NANOS * slowdowns.getOrDefault(name, 1);
+        scannerNamesByFileId.put(fileId, name);
+        return FILE_NANOS * slowdowns.getOrDefault(name, 1) * fileCosts.getOrDefault(fileId, 1);
     }
 
     /** One query on its coordinator. It checks its own result. */
