@@ -2,18 +2,23 @@ package io.nyala.external.iceberg;
 
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.external.store.AuthorityFiles;
 import io.nyala.external.store.ConnectionsFile;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
 import io.nyala.external.table.ExternalDefinition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.TableMetadata;
@@ -24,12 +29,18 @@ import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotAuthorizedException;
 import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.HTTPRequest;
+import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
 
-/** Finds the current metadata of Iceberg tables. Only a refresh calls it, so queries do not depend on a catalog. Its methods block. */
-public final class IcebergCatalogs {
+/**
+ * Finds the current metadata of Iceberg tables for one statement, with one client per catalog. Only a refresh calls it, so queries
+ * do not depend on a catalog. Its methods block. One thread at a time calls them, but any may close it, which ends their requests.
+ */
+public final class IcebergCatalogs implements AutoCloseable {
     private static final Map<String, String> DEFAULT_PROPERTIES = Map.of(
             "rest.client.connection-timeout-ms", "5000",
             "rest.client.socket-timeout-ms", "20000",
@@ -37,11 +48,22 @@ public final class IcebergCatalogs {
             "rest-metrics-reporting-enabled", "false",
             "token-refresh-enabled", "false");
 
-    private IcebergCatalogs() {}
+    private final ObjectStores stores;
+    private final Map<String, RESTSessionCatalog> catalogsByName = new ConcurrentHashMap<>();
+    private volatile boolean isClosed;
 
-    public static List<String> listTables(ObjectStores stores, ExternalDefinition definition) {
+    public IcebergCatalogs(ObjectStores stores) {
+        this.stores = stores;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        catalogsByName.keySet().forEach(this::closeCatalog);
+    }
+
+    public List<String> listTables(ExternalDefinition definition) {
         return callCatalog(
-                stores,
                 definition,
                 catalog -> catalog.listTables(getNamespace(definition)).stream()
                         .map(TableIdentifier::name)
@@ -49,20 +71,21 @@ public final class IcebergCatalogs {
     }
 
     /** Whether the catalog has the table of definition. Only its answer that there is no such table gives false. */
-    public static boolean hasTable(ObjectStores stores, ExternalDefinition definition) {
-        return callCatalog(stores, definition, catalog -> {
+    public boolean hasTable(ExternalDefinition definition) {
+        return callCatalog(definition, catalog -> {
             try {
                 return catalog.loadTable(getIdentifier(definition)) != null;
             } catch (NoSuchTableException _) {
                 return false;
+            } catch (RestrictedTableException _) {
+                return true;
             }
         });
     }
 
-    static TableMetadata loadMetadata(ObjectStores stores, ExternalDefinition definition) {
+    TableMetadata loadMetadata(ExternalDefinition definition) {
         if (!definition.getText(ExternalDefinition.CATALOG).isEmpty()) {
             return callCatalog(
-                    stores,
                     definition,
                     catalog -> ((BaseTable) catalog.loadTable(getIdentifier(definition)))
                             .operations()
@@ -100,21 +123,18 @@ public final class IcebergCatalogs {
     }
 
     /** The errors omit the library's messages, which may name the endpoint or quote a token. */
-    private static <T> T callCatalog(ObjectStores stores, ExternalDefinition definition, Function<Catalog, T> call) {
+    private <T> T callCatalog(ExternalDefinition definition, Function<Catalog, T> call) {
         String name = definition.getText(ExternalDefinition.CATALOG);
-        Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
-        properties.putAll(stores.getConnections().readSection("catalog." + name + "."));
-        if (!properties.containsKey("uri")) {
-            throw ConnectionsFile.createMissingKeyError("catalog." + name + ".uri");
-        }
-        try (RESTSessionCatalog catalog = new RESTSessionCatalog(
-                config -> HTTPClient.builder(config)
-                        .uri(config.get("uri"))
-                        .withHeaders(RESTUtil.configHeaders(config))
-                        .build(),
-                (_, _) -> new StoreFileIo(stores))) {
-            catalog.initialize(name, properties);
-            return call.apply(catalog.asCatalog(SessionCatalog.SessionContext.createEmpty()));
+        try {
+            if (catalogsByName.containsKey(name)) {
+                try {
+                    return call.apply(openCatalog(name));
+                } catch (NotAuthorizedException _) {
+                    // A long statement outlives its token.
+                    closeCatalog(name);
+                }
+            }
+            return call.apply(openCatalog(name));
         } catch (NoSuchNamespaceException | NoSuchTableException e) {
             throw new NyalaException(
                     SqlState.UNDEFINED_OBJECT,
@@ -125,15 +145,78 @@ public final class IcebergCatalogs {
                                             ? "table \"" + definition.getText(ExternalDefinition.TABLE) + "\" in "
                                             : "",
                                     definition.getText(ExternalDefinition.NAMESPACE)));
-        } catch (IOException | RuntimeException e) {
+        } catch (RuntimeException e) {
+            IcebergErrors.throwKnownCause(e);
             throw new NyalaException(
                     SqlState.SYSTEM_ERROR,
-                    "the request to Iceberg catalog \"%s\" failed with %s"
-                            .formatted(
-                                    name,
-                                    Objects.requireNonNullElse(e.getCause(), e)
-                                            .getClass()
-                                            .getSimpleName()));
+                    "the request to Iceberg catalog \"" + name + "\" failed"
+                            + (AuthorityFiles.isCertificateFailure(e)
+                                    ? ": " + AuthorityFiles.describeFailure("catalog." + name + ".")
+                                    : " with "
+                                            + Objects.requireNonNullElse(e.getCause(), e)
+                                                    .getClass()
+                                                    .getSimpleName()));
+        } finally {
+            if (isClosed) {
+                closeCatalog(name);
+            }
+        }
+    }
+
+    private Catalog openCatalog(String name) {
+        RESTSessionCatalog catalog = catalogsByName.get(name);
+        if (catalog == null) {
+            catalog = createCatalog(name);
+            catalogsByName.put(name, catalog);
+        }
+        return catalog.asCatalog(SessionCatalog.SessionContext.createEmpty());
+    }
+
+    private RESTSessionCatalog createCatalog(String name) {
+        String keyPrefix = "catalog." + name + ".";
+        Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
+        properties.putAll(stores.getConnections().readSection(keyPrefix));
+        if (!properties.containsKey("uri")) {
+            throw ConnectionsFile.createMissingKeyError(keyPrefix + "uri");
+        } else if (properties.containsKey(AuthorityFiles.KEY)) {
+            properties.put(CatalogAuthority.PROPERTY, CatalogAuthority.class.getName());
+        }
+        UnaryOperator<HTTPRequest> signer = RequestSigner.createSigner(keyPrefix, properties);
+        RESTSessionCatalog catalog = new RESTSessionCatalog(
+                config -> new CatalogClient(
+                        HTTPClient.builder(config)
+                                .uri(config.get("uri"))
+                                .withHeaders(RESTUtil.configHeaders(config))
+                                .build(),
+                        config.getOrDefault(
+                                RESTCatalogProperties.SCAN_PLANNING_MODE, CatalogClient.CLIENT_PLANNING_MODE),
+                        signer,
+                        this::checkOpen),
+                (_, _) -> new StoreFileIo(stores));
+        try {
+            catalog.initialize(name, RequestSigner.removeSigningType(properties));
+        } catch (RuntimeException e) {
+            closeClient(catalog);
+            throw e;
+        }
+        return catalog;
+    }
+
+    private void checkOpen() {
+        if (isClosed) {
+            throw new CancellationException("the statement has ended");
+        }
+    }
+
+    private void closeCatalog(String name) {
+        Optional.ofNullable(catalogsByName.remove(name)).ifPresent(IcebergCatalogs::closeClient);
+    }
+
+    private static void closeClient(RESTSessionCatalog catalog) {
+        try {
+            catalog.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -99,11 +99,12 @@ public final class IcebergSource implements TableSource {
      *
      * @param verifiesVersions whether to ask the store for the version of each file that the table has already, and to derive its deleted rows again
      */
-    public IcebergSource(RefreshContext context, ExternalDefinition definition, boolean verifiesVersions) {
+    public IcebergSource(
+            RefreshContext context, IcebergCatalogs catalogs, ExternalDefinition definition, boolean verifiesVersions) {
         this.verifiesVersions = verifiesVersions;
         this.context = context;
         this.definition = definition;
-        metadata = IcebergCatalogs.loadMetadata(context.getStores(), definition);
+        metadata = catalogs.loadMetadata(definition);
         if (metadata.formatVersion() > MAX_FORMAT_VERSION) {
             throw IcebergErrors.createUnsupportedError("Iceberg format version " + metadata.formatVersion());
         } else if (!metadata.encryptionKeys().isEmpty()) {

@@ -14,6 +14,15 @@ interface ObjectStore {
     /** @param nextToken null on the last page */
     record ListingPage(List<ObjectInfo> objects, @Nullable String nextToken) {}
 
+    /** The store asks for fewer requests. */
+    final class ThrottledException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        ThrottledException(String message) {
+            super(message);
+        }
+    }
+
     /** Lists the objects below directory, at any depth. The first page has a null token. */
     ListingPage listPage(ObjectUrl directory, @Nullable String token) throws IOException;
 

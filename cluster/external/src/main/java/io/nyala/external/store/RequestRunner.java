@@ -19,6 +19,9 @@ final class RequestRunner {
     /** With the timeout of the last attempt, a request to a store that is down fails within 15 s. */
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+    /** The limit for a request that is throttled while others succeed. */
+    private static final long THROTTLED_RETRY_NANOS = TimeUnit.MINUTES.toNanos(5);
+
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MIN_HEDGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -38,6 +41,7 @@ final class RequestRunner {
 
     private final StoreCounters counters;
     private final boolean mayHedge;
+    private final RequestPacer pacer = new RequestPacer(RETRY_NANOS);
 
     @GuardedBy("this")
     private double meanLatencyNanos = MIN_HEDGE_NANOS;
@@ -58,20 +62,45 @@ final class RequestRunner {
      */
     <T> T runRequest(ObjectUrl url, Attempt<T> attempt, Consumer<T> discardAction) {
         long startNanos = System.nanoTime();
+        long progressNanos = startNanos;
         for (long backoffNanos = MIN_BACKOFF_NANOS; ; backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos)) {
+            awaitTurn(startNanos);
+            long sendNanos = System.nanoTime();
             try {
-                return runHedged(attempt, discardAction);
+                T value = runHedged(attempt, discardAction);
+                pacer.recordResponse(sendNanos, false);
+                return value;
             } catch (CompletionException e) {
                 if (!(e.getCause() instanceof IOException error)) {
                     throw NyalaException.from(e);
-                } else if (backoffNanos > MIN_BACKOFF_NANOS
-                        && System.nanoTime() + backoffNanos - startNanos > RETRY_NANOS) {
+                }
+                boolean isThrottled = error instanceof ObjectStore.ThrottledException;
+                if (isThrottled) {
+                    pacer.recordResponse(sendNanos, true);
+                }
+                long successNanos = pacer.getLastSuccessNanos();
+                if ((isThrottled || pacer.isActive())
+                        && successNanos - progressNanos > 0
+                        && successNanos - startNanos < THROTTLED_RETRY_NANOS) {
+                    progressNanos = successNanos;
+                }
+                if (backoffNanos > MIN_BACKOFF_NANOS
+                        && System.nanoTime() + backoffNanos - progressNanos > RETRY_NANOS) {
                     throw new NyalaException(
                             SqlState.SYSTEM_ERROR, "could not read \"" + url + "\": " + error.getMessage());
                 }
             }
             counters.retryCount().increment();
             LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(backoffNanos / 2, backoffNanos));
+        }
+    }
+
+    private void awaitTurn(long startNanos) {
+        try {
+            pacer.awaitTurn(startNanos);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new NyalaException(SqlState.QUERY_CANCELED, "the request to the store was canceled");
         }
     }
 
@@ -97,7 +126,7 @@ final class RequestRunner {
         boolean isSlow = result.handle((_, _) -> false)
                 .completeOnTimeout(true, getHedgeDelayNanos(), TimeUnit.NANOSECONDS)
                 .join();
-        if (isSlow && mayHedge && tryAcquireHedge()) {
+        if (isSlow && mayHedge && !pacer.isActive() && tryAcquireHedge()) {
             counters.hedgeCount().increment();
             runningCount.incrementAndGet();
             ATTEMPT_EXECUTOR.execute(task);

@@ -3,9 +3,12 @@ package io.nyala.external.store;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import java.net.URI;
+import java.security.cert.Certificate;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
@@ -25,23 +28,48 @@ import software.amazon.awssdk.services.s3.S3Client;
 public final class S3Clients {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(6);
 
-    /**
-     * All clients share its connections, so a client needs no closing. Callers limit their requests per bucket or refresh; a
-     * limit here would let silent buckets delay all others.
-     */
-    private static final SdkHttpClient HTTP_CLIENT = Apache5HttpClient.builder()
-            .maxConnections(Integer.MAX_VALUE)
-            .connectionTimeout(SILENCE_TIMEOUT)
-            .socketTimeout(SILENCE_TIMEOUT)
-            .proxyConfiguration(ProxyConfiguration.builder()
-                    .useEnvironmentVariableValues(false)
-                    .build())
-            .build();
+    /** A page of a versioned bucket with many delete markers can take two minutes. */
+    private static final String DEFAULT_LIST_TIMEOUT_SECONDS = "150";
+
+    /** @param authorities empty for the JDK's */
+    private record HttpSettings(Duration responseTimeout, List<Certificate> authorities) {}
+
+    /** Clients with equal settings share their connections, so a client needs no closing. */
+    private static final Map<HttpSettings, SdkHttpClient> HTTP_CLIENTS = new ConcurrentHashMap<>();
 
     private S3Clients() {}
 
     /** @param settings the keys of external-connections-file, without "s3." */
     public static S3Client createClient(Map<String, String> settings) {
+        return createClient(settings, SILENCE_TIMEOUT);
+    }
+
+    static S3Client createListingClient(Map<String, String> settings) {
+        String seconds = settings.getOrDefault("list-timeout-seconds", DEFAULT_LIST_TIMEOUT_SECONDS);
+        if (!seconds.matches("[1-9]\\d{0,3}")) {
+            throw new NyalaException(
+                    SqlState.CONFIG_FILE_ERROR,
+                    "s3.list-timeout-seconds in external-connections-file must be an integer from 1 to 9999");
+        }
+        return createClient(settings, Duration.ofSeconds(Long.parseLong(seconds)));
+    }
+
+    /** Callers limit their requests per bucket or refresh; a limit here would let silent buckets delay all others. */
+    private static SdkHttpClient createHttpClient(HttpSettings settings) {
+        Apache5HttpClient.Builder builder = Apache5HttpClient.builder()
+                .maxConnections(Integer.MAX_VALUE)
+                .connectionTimeout(SILENCE_TIMEOUT)
+                .socketTimeout(settings.responseTimeout())
+                .proxyConfiguration(ProxyConfiguration.builder()
+                        .useEnvironmentVariableValues(false)
+                        .build());
+        if (!settings.authorities().isEmpty()) {
+            builder.tlsTrustManagersProvider(() -> AuthorityFiles.createTrustManagers(settings.authorities()));
+        }
+        return builder.build();
+    }
+
+    private static S3Client createClient(Map<String, String> settings, Duration responseTimeout) {
         UnaryOperator<String> requireValue = key -> Optional.ofNullable(settings.get(key))
                 .filter(value -> !value.isEmpty())
                 .orElseThrow(() -> ConnectionsFile.createMissingKeyError("s3." + key));
@@ -54,6 +82,10 @@ public final class S3Clients {
         String keyId = requireValue.apply("access-key-id");
         String secret = requireValue.apply("secret-access-key");
         String token = settings.get("session-token");
+        String authorityFile = settings.get(AuthorityFiles.KEY);
+        HttpSettings httpSettings = new HttpSettings(
+                responseTimeout,
+                authorityFile == null ? List.of() : AuthorityFiles.readCertificates(authorityFile, "s3."));
         return S3Client.builder()
                 .endpointOverride(URI.create(endpoint))
                 .region(Region.of(requireValue.apply("region")))
@@ -67,7 +99,7 @@ public final class S3Clients {
                 .fipsEnabled(false)
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .httpClient(HTTP_CLIENT)
+                .httpClient(HTTP_CLIENTS.computeIfAbsent(httpSettings, S3Clients::createHttpClient))
                 .overrideConfiguration(overrides -> overrides
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .retryStrategy(AwsRetryStrategy.doNotRetry()))

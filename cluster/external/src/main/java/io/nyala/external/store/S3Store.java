@@ -8,7 +8,9 @@ import io.nyala.metadata.blob.BlobId;
 import io.nyala.parquet.ByteRange;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,17 +28,27 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Stores with the S3 protocol. Its errors omit the SDK's messages and causes, which name endpoints and key ids. */
 final class S3Store implements ObjectStore {
+    private static final int FORBIDDEN = 403;
+    private static final int SERVICE_UNAVAILABLE = 503;
     private static final int RANGE_NOT_SATISFIABLE = 416;
-    private static final Set<Integer> RETRIED_STATUS_CODES = Set.of(408, 429, 500, 502, 503, 504);
+    private static final Set<Integer> RETRIED_STATUS_CODES = Set.of(408, 500, 502, 504);
 
     @FunctionalInterface
     private interface Request<T> {
         T send(S3Client client) throws IOException;
     }
 
+    private record ClientKey(Map<String, String> settings, boolean isListing) {}
+
     private final ConnectionsFile connections;
-    private final LoadingCache<Map<String, String>, S3Client> clientsBySettings =
-            Caffeine.newBuilder().maximumSize(64).executor(Runnable::run).build(S3Clients::createClient);
+
+    /** The expiry makes a changed authority file apply. */
+    private final LoadingCache<ClientKey, S3Client> clients = Caffeine.newBuilder()
+            .expireAfterWrite(Duration.ofMinutes(1))
+            .executor(Runnable::run)
+            .build(key -> key.isListing()
+                    ? S3Clients.createListingClient(key.settings())
+                    : S3Clients.createClient(key.settings()));
 
     S3Store(ConnectionsFile connections) {
         this.connections = connections;
@@ -46,6 +58,7 @@ final class S3Store implements ObjectStore {
     public ListingPage listPage(ObjectUrl directory, @Nullable String token) throws IOException {
         ListObjectsV2Response response = sendRequest(
                 directory,
+                true,
                 client -> client.listObjectsV2(request -> request.bucket(directory.bucket())
                         .prefix(directory.getDirectoryPrefix())
                         .encodingType(EncodingType.URL)
@@ -65,7 +78,7 @@ final class S3Store implements ObjectStore {
     public Optional<ObjectInfo> findObject(ObjectUrl url) throws IOException {
         return url.key().isEmpty()
                 ? Optional.empty()
-                : sendRequest(url, client -> {
+                : sendRequest(url, false, client -> {
                     try {
                         HeadObjectResponse response = client.headObject(
                                 request -> request.bucket(url.bucket()).key(url.key()));
@@ -80,7 +93,7 @@ final class S3Store implements ObjectStore {
     public void copyRange(ObjectInfo object, ByteRange range, OutputStream output) throws IOException {
         ObjectUrl url = object.url();
         String positions = range.start() + "-" + (range.end() - 1);
-        sendRequest(url, client -> {
+        sendRequest(url, false, client -> {
             try (ResponseInputStream<GetObjectResponse> body = client.getObject(
                     request -> request.bucket(url.bucket()).key(url.key()).range("bytes=" + positions))) {
                 object.checkUnchanged(
@@ -102,22 +115,37 @@ final class S3Store implements ObjectStore {
         });
     }
 
-    private <T> T sendRequest(ObjectUrl url, Request<T> request) throws IOException {
+    private <T> T sendRequest(ObjectUrl url, boolean isListing, Request<T> request) throws IOException {
         Map<String, String> settings = connections.readSection("bucket." + url.bucket() + ".s3.");
         try {
-            return request.send(clientsBySettings.get(settings.isEmpty() ? connections.readSection("s3.") : settings));
+            return request.send(clients.get(
+                    new ClientKey(settings.isEmpty() ? connections.readSection("s3.") : settings, isListing)));
         } catch (S3Exception e) {
             String code =
                     e.awsErrorDetails() == null ? null : e.awsErrorDetails().errorCode();
             String problem =
                     "the store answered with status " + e.statusCode() + (code == null ? "" : " (" + code + ")");
-            if (RETRIED_STATUS_CODES.contains(e.statusCode()) || e.isThrottlingException()) {
+            if (e.statusCode() == SERVICE_UNAVAILABLE || e.isThrottlingException()) {
+                throw new ThrottledException(problem);
+            } else if (RETRIED_STATUS_CODES.contains(e.statusCode())) {
                 throw new IOException(problem);
             }
-            throw new NyalaException(SqlState.SYSTEM_ERROR, "could not read \"" + url + "\": " + problem);
+            String message = "could not read \"" + url + "\": " + problem;
+            throw e.statusCode() == FORBIDDEN
+                    ? new StoreDenialException(message)
+                    : new NyalaException(SqlState.SYSTEM_ERROR, message);
         } catch (SdkClientException | IOException e) {
+            Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+            if (AuthorityFiles.isCertificateFailure(e)) {
+                throw new NyalaException(
+                        SqlState.SYSTEM_ERROR,
+                        "could not read \"%s\" from the store: %s"
+                                .formatted(url, AuthorityFiles.describeFailure("s3.")));
+            } else if (isListing && cause.getClass() == SocketTimeoutException.class) {
+                throw new IOException("the store did not answer a listing within s3.list-timeout-seconds");
+            }
             throw new IOException("the connection to the store failed with "
-                    + Objects.requireNonNullElse(e.getCause(), e).getClass().getSimpleName());
+                    + cause.getClass().getSimpleName());
         }
     }
 

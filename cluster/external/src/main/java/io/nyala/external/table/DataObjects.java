@@ -5,17 +5,20 @@ import io.nyala.common.SqlState;
 import io.nyala.external.store.ObjectInfo;
 import io.nyala.external.store.ObjectStores;
 import io.nyala.external.store.ObjectUrl;
+import io.nyala.external.store.StoreDenialException;
 import io.nyala.parquet.ByteRange;
 import io.nyala.storage.importing.DeltaFileNames;
 import io.nyala.storage.importing.ListedTree;
 import io.nyala.storage.importing.SourceTree;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Lists the data files of a tree in a store, by the rules of an import. */
 final class DataObjects {
@@ -39,18 +42,7 @@ final class DataObjects {
         if (objectsByUrl.isEmpty() && root.isFile() && !Files.isDirectory(Path.of("/", root.key()))) {
             throw new NyalaException(SqlState.UNDEFINED_FILE, "location \"" + root + "\" does not exist");
         }
-        for (ObjectUrl url = root.findParent(); url != null && stores.isAllowed(url); url = url.findParent()) {
-            ObjectUrl ancestor = url;
-            ListedTree.checkDirectory(
-                    ancestor.toString(),
-                    name -> stores.listObjects(ancestor.resolvePath(name))
-                            .limit(MAX_PROBED_COUNT)
-                            .map(object -> object.url()
-                                    .key()
-                                    .substring(ancestor.resolvePath(name)
-                                            .getDirectoryPrefix()
-                                            .length())));
-        }
+        checkAncestors(context, root);
         List<ObjectInfo> dataObjects = ListedTree.selectDataFiles(
                         root.toString(), objectsByUrl.navigableKeySet(), areAllFilesCurrent, url -> {
                             ObjectInfo marker = Objects.requireNonNull(objectsByUrl.get(url));
@@ -71,5 +63,34 @@ final class DataObjects {
         }
         stores.checkLinkTargets(root, dataObjects);
         return dataObjects;
+    }
+
+    /** Throws if root is inside a table format's directory. One that the store's policy hides counts as outside external-locations. */
+    private static void checkAncestors(RefreshContext context, ObjectUrl root) {
+        ObjectStores stores = context.getStores();
+        List<ObjectUrl> deniedUrls = new ArrayList<>();
+        for (ObjectUrl url = root.findParent(); url != null && stores.isAllowed(url); url = url.findParent()) {
+            ObjectUrl ancestor = url;
+            try {
+                ListedTree.checkDirectory(ancestor.toString(), name -> listPaths(stores, ancestor.resolvePath(name)));
+            } catch (StoreDenialException _) {
+                deniedUrls.add(ancestor);
+            }
+        }
+        if (!deniedUrls.isEmpty()) {
+            context.warningSink()
+                    .accept(
+                            ("the store does not allow listing \"%s\", so it is not checked for the log of a table format;"
+                                            + " narrow external-locations to the readable directories")
+                                    .formatted(deniedUrls.getFirst()));
+        }
+    }
+
+    private static Stream<String> listPaths(ObjectStores stores, ObjectUrl directory) {
+        return stores.listObjects(directory)
+                .limit(MAX_PROBED_COUNT)
+                .map(object -> object.url()
+                        .key()
+                        .substring(directory.getDirectoryPrefix().length()));
     }
 }

@@ -53,6 +53,8 @@ public enum Extension implements Tagged {
     TABLE_EXTERNAL_DEFINITION(80),
     /** What the last refresh of an external table has seen. */
     TABLE_EXTERNAL_STATE(81),
+    /** Present while an Iceberg catalog hides rows or values of the table. */
+    TABLE_EXTERNAL_RESTRICTION(82),
     /** Present while the table may have rows of imports that are missing from its ImportedFiles. */
     TABLE_UNRECORDED_IMPORTS(12);
 

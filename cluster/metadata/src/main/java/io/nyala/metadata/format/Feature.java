@@ -40,6 +40,8 @@ public enum Feature {
     STABLE_LOCK_QUEUE(7),
     /** A new file is committed without a holder that has been removed, if two others remain. */
     OMITTED_REMOVED_HOLDERS(7),
+    /** Queries refuse an external table that a refresh has marked as restricted by its catalog. */
+    SOURCE_RESTRICTIONS(8),
     /** An import's listing names the files _SUCCESS, which tell Spark's plain output from a Delta Lake table. */
     SUCCESS_MARKER_LISTINGS(8);
 

@@ -24,6 +24,10 @@ public non-sealed interface TableMetadata extends Relation {
         return !getExtensions().getValue(Extension.TABLE_EXTERNAL_DEFINITION).isEmpty();
     }
 
+    default boolean isRestrictedAtSource() {
+        return !getExtensions().getValue(Extension.TABLE_EXTERNAL_RESTRICTION).isEmpty();
+    }
+
     default void checkNotExternal() {
         if (isExternal()) {
             throw new NyalaException(

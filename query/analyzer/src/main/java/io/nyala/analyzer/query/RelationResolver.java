@@ -271,6 +271,15 @@ public final class RelationResolver {
     }
 
     private PlanNode planTable(TableMetadata table, long scanTableId) {
+        // AS OF could select a version from before the restriction.
+        if (table.isExternal()
+                && scope.state().readsRows()
+                && snapshot.findTable(table.getId()).orElse(table).isRestrictedAtSource()) {
+            throw new NyalaException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "cannot read table \"" + table.getName() + "\", because its Iceberg catalog restricts it")
+                    .withHint("Give the catalog's credentials unrestricted access, and run REFRESH TABLE.");
+        }
         scope.state().recordTableRead(scanTableId);
         return new PolicyPlanner(scope, table)
                 .filterRows(

@@ -7,6 +7,7 @@ import io.nyala.coordinator.session.Command;
 import io.nyala.coordinator.session.CommandResult;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.definition.Definitions;
+import io.nyala.external.iceberg.IcebergCatalogs;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.external.table.RefreshState;
 import io.nyala.metadata.Change;
@@ -17,32 +18,48 @@ import io.nyala.parser.ast.QualifiedName;
 import io.nyala.parser.ast.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** CREATE EXTERNAL, ALTER EXTERNAL TABLE, REFRESH TABLE and REFRESH SCHEMA. Only a superuser may name a location or a catalog. */
 public record ExternalCommand(Statement.External statement) implements Command {
     @Override
     public CommandResult execute(StatementContext context) {
+        try (IcebergCatalogs catalogs = openCatalogs(context)) {
+            return runStatement(context, catalogs);
+        }
+    }
+
+    static IcebergCatalogs openCatalogs(StatementContext context) {
+        return new IcebergCatalogs(
+                Objects.requireNonNull(context.getSession().getServices().externalFiles())
+                        .getStores());
+    }
+
+    private CommandResult runStatement(StatementContext context, IcebergCatalogs catalogs) {
         return switch (statement) {
             case Statement.External.CreateTable create ->
-                runAction(context, "CREATE TABLE", () -> createTable(context, create));
+                runAction(context, "CREATE TABLE", () -> createTable(context, catalogs, create));
             case Statement.External.AlterTable alter ->
-                runAction(context, "ALTER TABLE", () -> alterTable(context, alter));
+                runAction(context, "ALTER TABLE", () -> alterTable(context, catalogs, alter));
             case Statement.External.RefreshTable refresh ->
                 runAction(
                         context,
                         "REFRESH TABLE",
-                        () -> refreshTable(context, getOwnTable(context, refresh.name()), refresh.isFull()));
+                        () -> refreshTable(context, catalogs, getOwnTable(context, refresh.name()), refresh.isFull()));
             case Statement.External.CreateSchema create ->
-                runAction(context, "CREATE SCHEMA", () -> ExternalSchemas.createSchema(context, create));
+                runAction(context, "CREATE SCHEMA", () -> ExternalSchemas.createSchema(context, catalogs, create));
             case Statement.External.RefreshSchema refresh ->
-                runAction(context, "REFRESH SCHEMA", () -> ExternalSchemas.refreshSchema(context, refresh.name()));
+                runAction(
+                        context,
+                        "REFRESH SCHEMA",
+                        () -> ExternalSchemas.refreshSchema(context, catalogs, refresh.name()));
         };
     }
 
-    static void refreshTable(StatementContext context, TableMetadata table, boolean isFull) {
+    static void refreshTable(StatementContext context, IcebergCatalogs catalogs, TableMetadata table, boolean isFull) {
         ExternalDefinition definition = ExternalDefinition.of(table);
-        try (TableRefresher refresher = new TableRefresher(context, definition)) {
+        try (TableRefresher refresher = new TableRefresher(context, catalogs, definition)) {
             if (!refresher.refreshTable(table, isFull) && definition.namesMetadataFile()) {
                 context.getSession()
                         .sendNotice(Notice.ofInformation(
@@ -58,7 +75,8 @@ public record ExternalCommand(Statement.External statement) implements Command {
         return CommandResult.ofTag(tag);
     }
 
-    private static void createTable(StatementContext context, Statement.External.CreateTable create) {
+    private static void createTable(
+            StatementContext context, IcebergCatalogs catalogs, Statement.External.CreateTable create) {
         context.getScope().catalog().checkSuperuser("create external tables");
         List<Column> columns = IntStream.range(0, create.columns().size())
                 .mapToObj(index ->
@@ -77,13 +95,14 @@ public record ExternalCommand(Statement.External statement) implements Command {
                                         || create.partitionColumns().isEmpty())),
                 "a column list or PARTITIONED BY for an Iceberg table");
         if (!Definitions.skipExisting(context, create.name(), create.ifNotExists())) {
-            try (TableRefresher refresher = new TableRefresher(context, definition)) {
+            try (TableRefresher refresher = new TableRefresher(context, catalogs, definition)) {
                 refresher.createTable(create.name(), columns, create.partitionColumns());
             }
         }
     }
 
-    private static void alterTable(StatementContext context, Statement.External.AlterTable alter) {
+    private static void alterTable(
+            StatementContext context, IcebergCatalogs catalogs, Statement.External.AlterTable alter) {
         context.getScope().catalog().checkSuperuser("alter external tables");
         TableMetadata table = getOwnTable(context, alter.name());
         checkSupported(!alter.options().containsKey(ExternalDefinition.EXCLUDE_COLUMNS), "changing exclude_columns");
@@ -100,7 +119,7 @@ public record ExternalCommand(Statement.External statement) implements Command {
                 RefreshState.createUpdate(table, RefreshState.readState(table).sourceState()),
                 new Change.SetExtension(
                         table.getId(), Extension.TABLE_EXTERNAL_DEFINITION, definition.encodeDefinition())));
-        try (TableRefresher refresher = new TableRefresher(context, definition)) {
+        try (TableRefresher refresher = new TableRefresher(context, catalogs, definition)) {
             refresher.refreshTable(getOwnTable(context, alter.name()), false);
         }
     }

@@ -9,6 +9,7 @@ import io.nyala.coordinator.security.DefaultPrivilege;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.definition.CreateSchemaCommand;
 import io.nyala.coordinator.transaction.Transaction;
+import io.nyala.external.iceberg.IcebergCatalogs;
 import io.nyala.external.iceberg.IcebergSource;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.metadata.Change;
@@ -52,7 +53,8 @@ final class ExternalSchemas {
                 .map(object -> ExternalDefinition.decodeDefinition(object.definition()));
     }
 
-    static void createSchema(StatementContext context, Statement.External.CreateSchema create) {
+    static void createSchema(
+            StatementContext context, IcebergCatalogs catalogs, Statement.External.CreateSchema create) {
         boolean exists =
                 context.getScope().getSnapshot().findSchema(create.name()).isPresent();
         context.getScope().catalog().checkSuperuser("create external schemas");
@@ -76,26 +78,26 @@ final class ExternalSchemas {
                     schema.ownerId(),
                     List.of(),
                     definition.encodeDefinition())));
-            synchronizeNames(context, schema, definition);
+            synchronizeNames(context, catalogs, schema, definition);
         }
     }
 
-    static void refreshSchema(StatementContext context, String name) {
+    static void refreshSchema(StatementContext context, IcebergCatalogs catalogs, String name) {
         Schema schema = context.getScope().catalog().getSchema(name);
         context.getScope().catalog().checkSuperuser("refresh external schemas");
         ExternalDefinition definition = findDefinition(context.getScope().getSnapshot(), schema.id())
                 .orElseThrow(() ->
                         new NyalaException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an external schema"));
-        for (TableMetadata table : synchronizeNames(context, schema, definition)) {
-            runOrWarn(context, table.getName(), () -> ExternalCommand.refreshTable(context, table, false));
+        for (TableMetadata table : synchronizeNames(context, catalogs, schema, definition)) {
+            runOrWarn(context, table.getName(), () -> ExternalCommand.refreshTable(context, catalogs, table, false));
         }
     }
 
     /** Creates the tables that the namespace has gained, and drops those that it has lost. Returns the others. */
     static List<TableMetadata> synchronizeNames(
-            StatementContext context, Schema schema, ExternalDefinition definition) {
+            StatementContext context, IcebergCatalogs catalogs, Schema schema, ExternalDefinition definition) {
         Set<String> newNames;
-        try (TableRefresher refresher = new TableRefresher(context, definition)) {
+        try (TableRefresher refresher = new TableRefresher(context, catalogs, definition)) {
             newNames = new TreeSet<>(refresher.listNamespaceTables());
         }
         List<TableMetadata> keptTables = new ArrayList<>();
@@ -106,7 +108,7 @@ final class ExternalSchemas {
                 if (newNames.contains(ExternalDefinition.of(table).getText(ExternalDefinition.TABLE))) {
                     keptTables.add(table);
                 } else {
-                    runOrWarn(context, table.getName(), () -> dropMissingTable(context, schema, table));
+                    runOrWarn(context, table.getName(), () -> dropMissingTable(context, catalogs, schema, table));
                 }
             }
         }
@@ -115,7 +117,7 @@ final class ExternalSchemas {
             MetadataSnapshot snapshot = context.getScope().getSnapshot();
             runOrWarn(context, name, () -> {
                 try (TableRefresher refresher = new TableRefresher(
-                        context, definition.withProperties(Map.of(ExternalDefinition.TABLE, name)))) {
+                        context, catalogs, definition.withProperties(Map.of(ExternalDefinition.TABLE, name)))) {
                     int tableId = refresher.createTable(
                             new QualifiedName(List.of(schema.name(), Names.normalizeName(name)), 0), List.of(), null);
                     withholdGrantsOfRenamedTable(context, snapshot, tableId);
@@ -126,8 +128,9 @@ final class ExternalSchemas {
     }
 
     /** A table that returns would be created with the default privileges alone, so one with other restrictions is kept. */
-    private static void dropMissingTable(StatementContext context, Schema schema, TableMetadata table) {
-        try (TableRefresher refresher = new TableRefresher(context, ExternalDefinition.of(table))) {
+    private static void dropMissingTable(
+            StatementContext context, IcebergCatalogs catalogs, Schema schema, TableMetadata table) {
+        try (TableRefresher refresher = new TableRefresher(context, catalogs, ExternalDefinition.of(table))) {
             if (refresher.isInCatalog()) {
                 throw new NyalaException(SqlState.DATA_EXCEPTION, "the Iceberg catalog has it, but does not list it");
             }
@@ -161,7 +164,7 @@ final class ExternalSchemas {
                         .getTables()
                         .anyMatch(other -> other.isExternal()
                                 && ExternalDefinition.of(other).isIceberg()
-                                && IcebergSource.hasReadSourceOf(other, table)
+                                && IcebergSource.hasReadSourceOf(/* table= */ other, /* other= */ table)
                                 && isRestricted(formerSnapshot, other))) {
             context.addChanges(grants.stream()
                     .map(grant ->

@@ -7,6 +7,7 @@ import io.nyala.common.ServiceSteps;
 import io.nyala.common.ThreadPools;
 import io.nyala.coordinator.session.SessionServices;
 import io.nyala.coordinator.write.MaintenanceTransaction;
+import io.nyala.external.iceberg.IcebergCatalogs;
 import io.nyala.external.table.ExternalDefinition;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.relation.Schema;
@@ -127,10 +128,13 @@ public final class RefreshScheduler implements AutoCloseable {
     private void runRefresh(int objectId) {
         MaintenanceTransaction.runStatement(services, context -> {
             MetadataSnapshot snapshot = context.getScope().getSnapshot();
-            snapshot.findTable(objectId).ifPresent(table -> ExternalCommand.refreshTable(context, table, false));
-            ExternalSchemas.findDefinition(snapshot, objectId)
-                    .ifPresent(definition -> ExternalSchemas.synchronizeNames(
-                            context, snapshot.findSchema(objectId).orElseThrow(), definition));
+            try (IcebergCatalogs catalogs = ExternalCommand.openCatalogs(context)) {
+                snapshot.findTable(objectId)
+                        .ifPresent(table -> ExternalCommand.refreshTable(context, catalogs, table, false));
+                ExternalSchemas.findDefinition(snapshot, objectId)
+                        .ifPresent(definition -> ExternalSchemas.synchronizeNames(
+                                context, catalogs, snapshot.findSchema(objectId).orElseThrow(), definition));
+            }
         });
         errorsById.remove(objectId);
     }

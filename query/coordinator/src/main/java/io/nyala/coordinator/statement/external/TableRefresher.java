@@ -1,13 +1,16 @@
 package io.nyala.coordinator.statement.external;
 
+import com.google.protobuf.ByteString;
 import io.nyala.coordinator.copy.ExactText;
 import io.nyala.coordinator.copy.LoadWarnings;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.coordinator.statement.definition.Definitions;
 import io.nyala.coordinator.statement.definition.PolicyTypes;
+import io.nyala.coordinator.write.MaintenanceTransaction;
 import io.nyala.external.iceberg.IcebergCatalogs;
 import io.nyala.external.iceberg.IcebergSource;
+import io.nyala.external.iceberg.RestrictedTableException;
 import io.nyala.external.table.AddedFile;
 import io.nyala.external.table.AddedFileReservation;
 import io.nyala.external.table.ColumnChanges;
@@ -18,9 +21,11 @@ import io.nyala.external.table.RefreshState;
 import io.nyala.external.table.SourceStatistics;
 import io.nyala.external.table.TableSource;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Extension;
+import io.nyala.metadata.format.Feature;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.parser.ast.QualifiedName;
@@ -40,12 +45,14 @@ import org.jspecify.annotations.Nullable;
 /** Adds the changes that make an external table equal to its source to a transaction. Confined to the session's thread. */
 final class TableRefresher implements AutoCloseable {
     private final StatementContext context;
+    private final IcebergCatalogs catalogs;
     private final ExternalDefinition definition;
     private final LoadWarnings warnings = new LoadWarnings();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final RefreshContext refresh;
 
-    TableRefresher(StatementContext context, ExternalDefinition definition) {
+    TableRefresher(StatementContext context, IcebergCatalogs catalogs, ExternalDefinition definition) {
+        this.catalogs = catalogs;
         this.context = context;
         this.definition = definition;
         refresh = new RefreshContext(
@@ -90,8 +97,29 @@ final class TableRefresher implements AutoCloseable {
 
     /** Returns whether it has added any change. */
     boolean refreshTable(TableMetadata table, boolean isFull) {
-        TableSource source = runCancellable(() -> openSource(isFull));
-        return refreshFiles(table.getId(), source, refreshColumns(table, source));
+        TableSource source;
+        try {
+            source = runCancellable(() -> openSource(isFull));
+        } catch (RestrictedTableException e) {
+            markRestricted(table.getId());
+            throw e;
+        }
+        if (table.isRestrictedAtSource()) {
+            context.addChange(
+                    new Change.SetExtension(table.getId(), Extension.TABLE_EXTERNAL_RESTRICTION, ByteString.EMPTY));
+        }
+        return refreshFiles(table.getId(), source, refreshColumns(table, source) || table.isRestrictedAtSource());
+    }
+
+    /** The rows of the last refresh are now hidden ones. The mark has its own transaction, since the statement fails. */
+    private void markRestricted(int tableId) {
+        MaintenanceTransaction.runStatement(context.getSession().getServices(), marking -> {
+            MetadataSnapshot snapshot = marking.getScope().getSnapshot();
+            snapshot.findTable(tableId)
+                    .filter(table -> !table.isRestrictedAtSource() && snapshot.hasFeature(Feature.SOURCE_RESTRICTIONS))
+                    .ifPresent(_ -> marking.addChange(new Change.SetExtension(
+                            tableId, Extension.TABLE_EXTERNAL_RESTRICTION, ByteString.copyFrom(new byte[] {1}))));
+        });
     }
 
     private boolean refreshColumns(TableMetadata table, TableSource source) {
@@ -104,11 +132,11 @@ final class TableRefresher implements AutoCloseable {
     }
 
     boolean isInCatalog() {
-        return runCancellable(() -> IcebergCatalogs.hasTable(refresh.getStores(), definition));
+        return runCancellable(() -> catalogs.hasTable(definition));
     }
 
     List<String> listNamespaceTables() {
-        return runCancellable(() -> IcebergCatalogs.listTables(refresh.getStores(), definition));
+        return runCancellable(() -> catalogs.listTables(definition));
     }
 
     @Override
@@ -167,7 +195,7 @@ final class TableRefresher implements AutoCloseable {
 
     private TableSource openSource(boolean isFull) {
         return definition.isIceberg()
-                ? new IcebergSource(refresh, definition, isFull)
+                ? new IcebergSource(refresh, catalogs, definition, isFull)
                 : new ParquetTree(refresh, definition, this::inferShape, ExactText::parseValue);
     }
 
