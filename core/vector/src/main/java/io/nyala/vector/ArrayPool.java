@@ -16,6 +16,9 @@ public final class ArrayPool {
     /** Allocates every array at its exact length. Thread-safe. */
     public static final ArrayPool UNPOOLED = new ArrayPool(0);
 
+    /** The length of the scratch arrays, which fit the first-level cache. */
+    public static final int SCRATCH_LENGTH = 1024;
+
     private static final long MAX_RETAINED_BYTES = 1 << 20;
 
     /** With assertions, as in tests, every array is too long and holds extreme values, also once it is recycled. */
@@ -30,6 +33,8 @@ public final class ArrayPool {
             int[]::new, array -> array.length, Integer.BYTES, array -> Arrays.fill(array, Integer.MAX_VALUE));
     private final TypedArrays<double[]> doubles = new TypedArrays<>(
             double[]::new, array -> array.length, Double.BYTES, array -> Arrays.fill(array, Double.NaN));
+    private long[] scratchLongs = new long[0];
+    private int[] scratchInts = new int[0];
     private long retainedBytes;
 
     public ArrayPool() {
@@ -50,6 +55,24 @@ public final class ArrayPool {
 
     public double[] takeDoubles(int minLength) {
         return doubles.takeArray(minLength);
+    }
+
+    /** Returns an array that is valid until the next call. minLength is at most SCRATCH_LENGTH. */
+    public long[] getScratchLongs(int minLength) {
+        if (this == UNPOOLED) {
+            return new long[minLength];
+        }
+        scratchLongs = scratchLongs.length < minLength ? new long[SCRATCH_LENGTH] : scratchLongs;
+        return scratchLongs;
+    }
+
+    /** As getScratchLongs. */
+    public int[] getScratchInts(int minLength) {
+        if (this == UNPOOLED) {
+            return new int[minLength];
+        }
+        scratchInts = scratchInts.length < minLength ? new int[SCRATCH_LENGTH] : scratchInts;
+        return scratchInts;
     }
 
     /** Like vector.gatherRows, with numbers and dictionary ids in arrays of this pool. */

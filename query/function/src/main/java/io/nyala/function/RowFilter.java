@@ -14,6 +14,11 @@ public interface RowFilter {
      */
     int filterRows(Batch input, int[] rows, int rowCount, int[] selectedRows);
 
+    /** Fills a bitmap of RowBitmaps with the rows of input that pass, or returns false if the caller must use filterRows. */
+    default boolean tryMatchRows(Batch input, long[] bits) {
+        return false;
+    }
+
     /**
      * Returns 1 for each entry of a dictionary of the condition's only column that passes, and 0 for the others; or null if the
      * caller must use filterRows. The caller must not modify the array.

@@ -7,6 +7,7 @@ import io.nyala.common.SqlState;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
+import io.nyala.vector.kernel.KernelSwitch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -46,6 +47,10 @@ public final class DaemonMain {
             Daemon daemon = new Daemon(settings);
             Runtime.getRuntime().addShutdownHook(new Thread(daemon::closeBeforeExit, "shutdown"));
             daemon.start();
+            if (role == NodeRole.WORKER) {
+                // Not in Daemon, which the training run of the AOT cache starts too.
+                KernelSwitch.startActivation();
+            }
             daemon.awaitRemoval();
             System.exit(REMOVED_EXIT_STATUS);
         } catch (IOException | RuntimeException | Error e) {

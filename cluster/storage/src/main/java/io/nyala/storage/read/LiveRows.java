@@ -1,6 +1,8 @@
 package io.nyala.storage.read;
 
+import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
+import java.util.Arrays;
 import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,22 +25,15 @@ public final class LiveRows {
         return selectedCount;
     }
 
-    /** Removes the deleted ones from the first rowCount of rows, which are ascending offsets from firstRow. Returns the new count. */
-    public static int retainRows(RoaringBitmap deletedRows, int firstRow, int[] rows, int rowCount) {
-        int lastRow = rows[rowCount - 1];
-        long[] deletedBits = new long[lastRow / Long.SIZE + 1];
+    /** Fills a bitmap of RowBitmaps with the live ones of rowCount rows from firstRow. */
+    public static void matchRows(RoaringBitmap deletedRows, int firstRow, int rowCount, long[] bits) {
+        Arrays.fill(bits, 0, RowBitmaps.getWordCount(rowCount), 0);
         PeekableIntIterator iterator = deletedRows.getIntIterator();
-        iterator.advanceIfNeeded(firstRow + rows[0]);
-        while (iterator.hasNext() && iterator.peekNext() - firstRow <= lastRow) {
+        iterator.advanceIfNeeded(firstRow);
+        while (iterator.hasNext() && iterator.peekNext() - firstRow < rowCount) {
             int row = iterator.next() - firstRow;
-            deletedBits[row >>> 6] |= 1L << row;
+            bits[row >>> 6] |= 1L << row;
         }
-        int liveCount = 0;
-        for (int index = 0; index < rowCount; index++) {
-            int row = rows[index];
-            rows[liveCount] = row;
-            liveCount += (int) (~deletedBits[row >>> 6] >>> row) & 1;
-        }
-        return liveCount;
+        RowBitmaps.invertBits(bits, rowCount);
     }
 }

@@ -1,5 +1,6 @@
 package io.nyala.parquet.encoding;
 
+import io.nyala.vector.LittleEndian;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

@@ -3,6 +3,7 @@ package io.nyala.parquet.encoding;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.parquet.ParquetFormatException;
+import io.nyala.vector.LittleEndian;
 import java.util.function.IntUnaryOperator;
 
 /** A read position within a page. The array extends PADDING_BYTES past end, so that decoders can load whole words. */

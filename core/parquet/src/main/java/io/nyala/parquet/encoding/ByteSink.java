@@ -1,5 +1,6 @@
 package io.nyala.parquet.encoding;
 
+import io.nyala.vector.LittleEndian;
 import java.util.Arrays;
 
 /** A growing array to which encoders append. */

@@ -4,14 +4,14 @@ import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.vector.ArrayPool;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.kernel.BitUnpacker;
+import io.nyala.vector.kernel.Kernels;
+import io.nyala.vector.kernel.Selection;
 
 /** DELTA_BINARY_PACKED: blocks of a minimum delta, and of miniblocks that each have their own bit width. */
 final class DeltaIntegerDecoder implements ValueDecoder {
     private static final int MAX_BLOCK_SIZE = 1 << 24;
-    private static final int STEP_COUNT = 1024;
-
-    /** With up to 7 bits before it, a wider value does not fit one word. */
-    private static final int MAX_SINGLE_LOAD_WIDTH = 56;
+    private static final int STEP_COUNT = ArrayPool.SCRATCH_LENGTH;
 
     private final ByteCursor input;
     private final ArrayPool pool;
@@ -65,20 +65,30 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     @Override
     public LongVector readSelectedValues(int count, int[] indexes, int selectedCount) {
         long[] values = pool.takeLongs(selectedCount);
-        long[] stepValues = pool.takeLongs(Math.min(STEP_COUNT, count));
+        long[] stepValues = pool.getScratchLongs(Math.min(STEP_COUNT, count));
         int firstIndex = 0;
         for (int start = 0; start < count; start += STEP_COUNT) {
             int stepCount = Math.min(STEP_COUNT, count - start);
             decodeValues(stepValues, stepCount);
             int endIndex = BitUnpacker.findFirstIndex(indexes, firstIndex, selectedCount, start + stepCount);
-            if (DenseSelection.isDense(count, selectedCount)) {
-                DenseSelection.copyRuns(stepValues, start, indexes, firstIndex, endIndex, values);
-            } else {
-                gatherStep(stepValues, start, indexes, firstIndex, endIndex, values);
-            }
+            gatherStep(stepValues, start, indexes, firstIndex, endIndex, values);
             firstIndex = endIndex;
         }
         return createVector(values, selectedCount);
+    }
+
+    @Override
+    public LongVector readDenseValues(Selection selection) {
+        int count = selection.getRowCount();
+        long[] values = pool.takeLongs(selection.getSize() + Kernels.SPARE_COUNT);
+        long[] stepValues = pool.getScratchLongs(Math.min(STEP_COUNT, count));
+        for (int start = 0, valueCount = 0; start < count; start += STEP_COUNT) {
+            int stepCount = Math.min(STEP_COUNT, count - start);
+            decodeValues(stepValues, stepCount);
+            valueCount = Kernels.getActive()
+                    .compressLongs(stepValues, selection.getBits(), start, stepCount, values, valueCount);
+        }
+        return createVector(values, selection.getSize());
     }
 
     @Override
@@ -88,6 +98,7 @@ final class DeltaIntegerDecoder implements ValueDecoder {
 
     private void decodeValues(long[] target, int count) {
         checkFormat(count <= remainingCount, "a page ends before its last value");
+        Kernels kernels = Kernels.getActive();
         int index = 0;
         if (isAtFirstValue && count > 0) {
             isAtFirstValue = false;
@@ -99,18 +110,17 @@ final class DeltaIntegerDecoder implements ValueDecoder {
                 startMiniblock();
             }
             int runCount = Math.min(count - index, miniblockSize - miniblockIndex);
-            if (bitWidth == 0) {
-                addEqualDeltas(target, index, index + runCount);
-            } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 4 && runCount >= 4) {
-                runCount &= ~3;
-                addDeltaQuadruples(target, index, index + runCount);
-            } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 2) {
-                addDeltaPairs(target, index, index + runCount);
-            } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH) {
-                addNarrowDeltas(target, index, index + runCount);
-            } else {
-                addWideDeltas(target, index, index + runCount);
-            }
+            kernels.sumDeltas(
+                    input.bytes,
+                    miniblockStart,
+                    bitWidth,
+                    miniblockIndex,
+                    runCount,
+                    minDelta,
+                    lastValue,
+                    target,
+                    index);
+            lastValue = target[index + runCount - 1];
             miniblockIndex += runCount;
             remainingCount -= runCount;
             index += runCount;
@@ -128,90 +138,8 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     }
 
     private static void gatherStep(long[] step, int start, int[] indexes, int firstIndex, int endIndex, long[] target) {
-
         for (int index = firstIndex; index < endIndex; index++) {
             target[index] = step[indexes[index] - start];
-        }
-    }
-
-    private void addEqualDeltas(long[] target, int from, int to) {
-        long delta = minDelta;
-        long value = lastValue;
-        for (int index = from; index < to; index++) {
-            value += delta;
-            target[index] = value;
-        }
-        lastValue = value;
-    }
-
-    /** Takes four deltas from each word. Their count is a multiple of 4. */
-    private void addDeltaQuadruples(long[] target, int from, int to) {
-        byte[] bytes = input.bytes;
-        int width = bitWidth;
-        long base = minDelta;
-        long mask = (1L << width) - 1;
-        long value = lastValue;
-        long bit = 8L * miniblockStart + (long) miniblockIndex * width;
-        for (int index = from; index < to; index += 4, bit += 4L * width) {
-            long word = LittleEndian.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-            value += base + (word & mask);
-            target[index] = value;
-            word >>>= width;
-            value += base + (word & mask);
-            target[index + 1] = value;
-            word >>>= width;
-            value += base + (word & mask);
-            target[index + 2] = value;
-            word >>>= width;
-            value += base + (word & mask);
-            target[index + 3] = value;
-        }
-        lastValue = value;
-    }
-
-    /** Takes two deltas from each word. */
-    private void addDeltaPairs(long[] target, int from, int to) {
-        byte[] bytes = input.bytes;
-        int start = miniblockStart;
-        int width = bitWidth;
-        long base = minDelta;
-        long mask = (1L << width) - 1;
-        long value = lastValue;
-        int bit = miniblockIndex * width;
-        int index = from;
-        for (; index < to - 1; index += 2, bit += 2 * width) {
-            long word = LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7);
-            value += base + (word & mask);
-            target[index] = value;
-            value += base + ((word >>> width) & mask);
-            target[index + 1] = value;
-        }
-        if (index < to) {
-            value += base + ((LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
-            target[index] = value;
-        }
-        lastValue = value;
-    }
-
-    private void addNarrowDeltas(long[] target, int from, int to) {
-        byte[] bytes = input.bytes;
-        int start = miniblockStart;
-        int width = bitWidth;
-        long base = minDelta;
-        long mask = (1L << width) - 1;
-        long value = lastValue;
-        for (int index = from, bit = miniblockIndex * width; index < to; index++, bit += width) {
-            value += base + ((LittleEndian.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask);
-            target[index] = value;
-        }
-        lastValue = value;
-    }
-
-    private void addWideDeltas(long[] target, int from, int to) {
-        for (int index = from; index < to; index++) {
-            lastValue += minDelta
-                    + BitUnpacker.unpackLong(input.bytes, miniblockStart, bitWidth, miniblockIndex + index - from);
-            target[index] = lastValue;
         }
     }
 

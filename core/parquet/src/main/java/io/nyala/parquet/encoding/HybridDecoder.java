@@ -2,7 +2,11 @@ package io.nyala.parquet.encoding;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
+import io.nyala.vector.LittleEndian;
 import io.nyala.vector.RowBitmaps;
+import io.nyala.vector.kernel.BitUnpacker;
+import io.nyala.vector.kernel.IdMatcher;
+import io.nyala.vector.kernel.Kernels;
 import java.util.Arrays;
 
 /** Decodes the mix of repeated and bit-packed runs that holds levels, dictionary ids and booleans. */
@@ -35,6 +39,7 @@ public final class HybridDecoder {
         return decoder;
     }
 
+    /** May overwrite the entries of target after the first count. */
     public void readValues(int[] target, int count) {
         for (int index = 0; index < count; ) {
             if (remainingCount == 0) {
@@ -42,7 +47,8 @@ public final class HybridDecoder {
             }
             int runCount = Math.min(count - index, getRunRemainder());
             if (isPacked) {
-                BitUnpacker.unpackValues(input.bytes, packedStart, bitWidth, packedIndex, runCount, target, index);
+                Kernels.getActive()
+                        .unpackInts(input.bytes, packedStart, bitWidth, packedIndex, runCount, target, index);
             } else if (runCount <= SHORT_RUN_COUNT && index <= count - SHORT_RUN_COUNT) {
                 // Later runs overwrite the excess. A constant length needs no branch.
                 storeEightCopies(repeatedValue, target, index);
@@ -70,21 +76,28 @@ public final class HybridDecoder {
         }
     }
 
-    /** Like readMatches, for the values that matcher accepts. */
-    void readMatches(IdMatcher matcher, long[] bits, int count) {
+    /** Like readMatches, for the values that matcher accepts. Returns false if one exceeds its dictionary. */
+    boolean readMatches(IdMatcher matcher, long[] bits, int count) {
         Arrays.fill(bits, 0, RowBitmaps.getWordCount(count), 0);
+        Kernels kernels = Kernels.getActive();
+        boolean areValid = true;
         for (int index = 0; index < count; ) {
             int runCount = Math.min(count - index, getRunRemainder());
             if (isPacked) {
-                matcher.matchPackedIds(input.bytes, packedStart, packedIndex, runCount, bits, index);
-            } else if (runCount <= Long.SIZE) {
-                RowBitmaps.appendBits(bits, index, -matcher.matchId(repeatedValue), runCount);
-            } else if (matcher.matchId(repeatedValue) != 0) {
-                RowBitmaps.appendOnes(bits, index, runCount);
+                areValid &= kernels.matchIds(matcher, input.bytes, packedStart, packedIndex, runCount, bits, index);
+            } else {
+                int match = matcher.matchId(repeatedValue);
+                areValid &= match >= 0;
+                if (runCount <= Long.SIZE) {
+                    RowBitmaps.appendBits(bits, index, -match, runCount);
+                } else if (match != 0) {
+                    RowBitmaps.appendOnes(bits, index, runCount);
+                }
             }
             advanceInRun(runCount);
             index += runCount;
         }
+        return areValid;
     }
 
     /** Returns an independent decoder at the same position. */

@@ -3,6 +3,7 @@ package io.nyala.parquet.encoding;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.vector.BytesVector;
+import io.nyala.vector.LittleEndian;
 import io.nyala.vector.RowRanges;
 
 /** PLAIN values of BYTE_ARRAY, each of which follows its length, or of a fixed length. Copies no bytes. */

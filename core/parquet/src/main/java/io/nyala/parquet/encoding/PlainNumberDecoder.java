@@ -3,6 +3,7 @@ package io.nyala.parquet.encoding;
 import io.nyala.vector.ArrayPool;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LittleEndian;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import org.apache.parquet.format.Type;

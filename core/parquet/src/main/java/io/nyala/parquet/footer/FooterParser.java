@@ -8,7 +8,7 @@ import io.nyala.common.SqlState;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.FormatExtensions;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.encoding.LittleEndian;
+import io.nyala.vector.LittleEndian;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.nyala.parquet.ByteRange;
 import io.nyala.parquet.ByteWindow;
 import io.nyala.parquet.ParquetFormatException;
 import io.nyala.parquet.ParquetInput;
-import io.nyala.parquet.encoding.LittleEndian;
+import io.nyala.vector.LittleEndian;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 

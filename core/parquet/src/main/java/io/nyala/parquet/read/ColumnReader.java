@@ -12,6 +12,7 @@ import io.nyala.vector.ArrayPool;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Vector;
+import io.nyala.vector.kernel.Selection;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.List;
@@ -156,8 +157,13 @@ public final class ColumnReader {
      * @param selectedCount at least 1
      */
     public Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+        return readRows(firstRow, Selection.ofRows(selectedRows, selectedCount));
+    }
+
+    /** Like the other readRows. A later call must start after all rows of selection, selected or not. */
+    public Vector readRows(int firstRow, Selection selection) {
         try {
-            return Objects.requireNonNull(chunkReader).readRows(firstRow, selectedRows, selectedCount);
+            return Objects.requireNonNull(chunkReader).readRows(firstRow, selection);
         } catch (ArithmeticException | NumberFormatException | InexactValueException e) {
             throw describeError(e);
         }

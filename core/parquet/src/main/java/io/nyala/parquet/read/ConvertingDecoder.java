@@ -2,6 +2,7 @@ package io.nyala.parquet.read;
 
 import io.nyala.parquet.encoding.ValueDecoder;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.kernel.Selection;
 
 /** Returns the values of a page without a dictionary in the table's type. */
 record ConvertingDecoder(ValueDecoder physicalValues, ValueConverter converter) implements ValueDecoder {
@@ -14,6 +15,11 @@ record ConvertingDecoder(ValueDecoder physicalValues, ValueConverter converter) 
     public FlatVector readSelectedValues(int count, int[] indexes, int selectedCount) {
         return converter.convertValues(
                 physicalValues.readSelectedValues(count, indexes, selectedCount).toFlat());
+    }
+
+    @Override
+    public FlatVector readDenseValues(Selection selection) {
+        return converter.convertValues(physicalValues.readDenseValues(selection).toFlat());
     }
 
     @Override

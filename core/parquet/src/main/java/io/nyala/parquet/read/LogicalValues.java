@@ -3,13 +3,13 @@ package io.nyala.parquet.read;
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
 import io.nyala.parquet.ParquetFormatException;
-import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.parquet.footer.FileColumn.ScalarType;
 import io.nyala.parquet.footer.PhysicalFormat;
 import io.nyala.parquet.footer.WriterZone;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Int128Vector;
+import io.nyala.vector.LittleEndian;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;

@@ -16,6 +16,7 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.ListVector;
 import io.nyala.vector.StructVector;
 import io.nyala.vector.Vector;
+import io.nyala.vector.kernel.Selection;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,7 +80,9 @@ final class NestedChunkReader implements ChunkReader {
     }
 
     @Override
-    public Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+    public Vector readRows(int firstRow, Selection selection) {
+        int[] selectedRows = selection.getRows();
+        int selectedCount = selection.getSize();
         int rowCount = selectedRows[selectedCount - 1] - selectedRows[0] + 1;
         for (EntryReader reader : entryReaders) {
             reader.leaf.getPages().setRetryRow(firstRow);

@@ -2,6 +2,7 @@ package io.nyala.parquet.read;
 
 import io.nyala.parquet.encoding.DictionaryIdDecoder;
 import io.nyala.parquet.encoding.HybridDecoder;
+import io.nyala.parquet.encoding.ValueDecoder;
 import io.nyala.parquet.read.PageReader.DataPage;
 import io.nyala.vector.ArrayPool;
 import io.nyala.vector.ConstantVector;
@@ -10,15 +11,23 @@ import io.nyala.vector.FlatVector;
 import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.kernel.Kernels;
+import io.nyala.vector.kernel.Selection;
 import io.nyala.vector.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Combines definition levels with the non-NULL values of a page. A NULL row reads the value of a neighbour, so that
- * selection and NULL expansion are one branch-free gather.
+ * Combines definition levels with the non-NULL values of a page. A dense selection is translated to the values as a bitmap. In a
+ * sparse one, a NULL row reads the value of a neighbour, so that selection and NULL expansion are one branch-free gather.
  */
 final class NullMerger {
     private final DataType type;
+
+    /** The non-NULL values that belong to a selected row. */
+    private final Selection selectedValues = new Selection();
+
+    /** The selected rows that are not NULL. */
+    private final Selection presentRows = new Selection();
 
     /** One bit per row, which is set unless the row is NULL. */
     private long[] valueBits = new long[0];
@@ -38,22 +47,16 @@ final class NullMerger {
         this.type = type;
     }
 
-    Vector readNullableValues(
-            DataPage page, int valueLevel, int rowCount, int[] selectedRows, int selectedCount, ArrayPool pool) {
-        int valueCount = readLevels(page.definitionLevels(), valueLevel, rowCount);
+    Vector readNullableValues(DataPage page, int valueLevel, Selection selection, ArrayPool pool) {
+        int valueCount = readLevels(page.definitionLevels(), valueLevel, selection.getRowCount());
         sharedDictionary = page.values() instanceof DictionaryIdDecoder ids ? ids.getDictionary() : null;
-        if (page.values() instanceof DictionaryIdDecoder decoder
-                && decoder.getDictionary().size() > 0
-                && selectedCount > rowCount / 2) {
-            DictionaryVector allRows = new DictionaryVector(
-                    getNullableDictionary(decoder.getDictionary()),
-                    decoder.readNullableIds(valueBits, valueCount, rowCount),
-                    rowCount);
-            return selectedCount == rowCount ? allRows : pool.gatherRows(allRows, selectedRows, selectedCount);
-        }
+        int selectedCount = selection.getSize();
         if (valueCount == 0) {
             return ConstantVector.of(type, null, selectedCount);
+        } else if (selection.isDense()) {
+            return readDenseValues(page.values(), selection, valueCount, pool);
         }
+        int[] selectedRows = selection.getRows();
         int nullCount = computeValueIndexes(selectedRows, selectedCount, valueCount);
         Vector values = page.values().readSelectedValues(valueCount, valueIndexes, selectedCount);
         if (values instanceof DictionaryVector(FlatVector dictionary, int[] ids, int size)) {
@@ -74,15 +77,14 @@ final class NullMerger {
             byte[] entryFlags,
             long[] bits) {
         ids.readMatches(entryFlags, bits, readLevels(levels, valueLevel, rowCount));
-        long nullMatches = -entryFlags[entryFlags.length - 1];
-        int lastIndex = (rowCount - 1) >>> 6;
-        // In descending order, the bits of the values are read before those of the rows overwrite them.
-        for (int index = lastIndex; index >= 0; index--) {
-            int rank = wordRanks[index];
-            long valueMatches = bits[rank >>> 6] >>> rank | bits[(rank >>> 6) + 1] << 1 << ~rank;
-            bits[index] = Long.expand(valueMatches, valueBits[index]) | (nullMatches & ~valueBits[index]);
+        RowBitmaps.depositBits(bits, valueBits, rowCount, bits);
+        if (entryFlags[entryFlags.length - 1] != 0) {
+            int lastIndex = (rowCount - 1) >>> 6;
+            for (int index = 0; index <= lastIndex; index++) {
+                bits[index] |= ~valueBits[index];
+            }
+            bits[lastIndex] &= -1L >>> -rowCount;
         }
-        bits[lastIndex] &= -1L >>> -rowCount;
     }
 
     /** Gives values without NULLs the dictionary of earlier batches, so that work cached by its identity stays valid. */
@@ -90,6 +92,35 @@ final class NullMerger {
         return values instanceof DictionaryVector vector && vector.dictionary() == sharedDictionary
                 ? new DictionaryVector(getNullableDictionary(vector.dictionary()), vector.ids(), vector.size())
                 : values;
+    }
+
+    private Vector readDenseValues(ValueDecoder decoder, Selection selection, int valueCount, ArrayPool pool) {
+        int rowCount = selection.getRowCount();
+        int selectedCount = selection.getSize();
+        RowBitmaps.extractBits(selection.getBits(), valueBits, rowCount, selectedValues.prepareBits(rowCount));
+        selectedValues.acceptBits(valueCount);
+        if (selectedValues.getSize() == 0) {
+            decoder.skipValues(valueCount);
+            return ConstantVector.of(type, null, selectedCount);
+        }
+        Vector values = decoder.readSelection(selectedValues);
+        if (values.size() == selectedCount) {
+            return shareDictionary(values);
+        }
+        long[] presentBits = presentRows.prepareBits(rowCount);
+        RowBitmaps.extractBits(valueBits, selection.getBits(), rowCount, presentBits);
+        int[] indexes = pool.takeInts(selectedCount);
+        if (values instanceof DictionaryVector(FlatVector dictionary, int[] ids, int _)) {
+            Kernels.getActive().expandInts(ids, presentBits, selectedCount, dictionary.size(), indexes);
+            return new DictionaryVector(getNullableDictionary(dictionary), indexes, selectedCount);
+        }
+        int[] sequence = RowRanges.getSequence(values.size() + Kernels.SPARE_COUNT);
+        Kernels.getActive().expandInts(sequence, presentBits, selectedCount, 0, indexes);
+        boolean[] nulls = new boolean[selectedCount];
+        for (int row = 0; row < selectedCount; row++) {
+            nulls[row] = (presentBits[row >>> 6] >>> row & 1) == 0;
+        }
+        return ((FlatVector) pool.gatherRows(values, indexes, selectedCount)).withNulls(nulls);
     }
 
     /** Fills valueBits and wordRanks, and returns the number of values. A row with a level below valueLevel is NULL. */

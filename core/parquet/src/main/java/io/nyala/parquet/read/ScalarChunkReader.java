@@ -7,6 +7,7 @@ import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
 import io.nyala.vector.VectorBuilder;
+import io.nyala.vector.kernel.Selection;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,11 +42,16 @@ final class ScalarChunkReader implements ChunkReader {
     }
 
     @Override
-    public Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+    public Vector readRows(int firstRow, Selection selection) {
         pages.setRetryRow(firstRow);
-        seekPage(firstRow + selectedRows[0]);
+        seekPage(firstRow + selection.getFirstRow());
+        if (decoderRow <= firstRow && (long) firstRow + selection.getRowCount() <= pageEndRow && selection.isDense()) {
+            return readFromPage(firstRow, selection);
+        }
+        int[] selectedRows = selection.getRows();
+        int selectedCount = selection.getSize();
         if (decoderRow <= firstRow && firstRow + selectedRows[selectedCount - 1] < pageEndRow) {
-            return readFromPage(firstRow, selectedRows, selectedCount);
+            return readFromPage(firstRow, Selection.ofRows(selectedRows, selectedCount));
         }
         List<Vector> parts = new ArrayList<>();
         for (int index = 0; index < selectedCount; ) {
@@ -56,7 +62,7 @@ final class ScalarChunkReader implements ChunkReader {
             for (; index < selectedCount && firstRow + selectedRows[index] < pageEndRow; index++) {
                 partRows[partCount++] = selectedRows[index] - partOffset;
             }
-            parts.add(readFromPage(firstRow + partOffset, partRows, partCount));
+            parts.add(readFromPage(firstRow + partOffset, Selection.ofRows(partRows, partCount)));
         }
         return parts.size() == 1 ? parts.getFirst() : concatenateParts(parts, selectedCount);
     }
@@ -128,19 +134,15 @@ final class ScalarChunkReader implements ChunkReader {
         }
     }
 
-    /** Reads up to the last selected row, which is in the current page. */
-    private Vector readFromPage(int firstRow, int[] selectedRows, int selectedCount) {
+    /** All rows of selection are in the current page. */
+    private Vector readFromPage(int firstRow, Selection selection) {
         DataPage current = loadPage();
         skipRows(current, firstRow - decoderRow);
-        int rowCount = selectedRows[selectedCount - 1] + 1;
-        decoderRow = firstRow + rowCount;
-        if (valueLevel > 0 && !current.definitionLevels().skipRepeatedValue(valueLevel, rowCount)) {
-            return nullMerger.readNullableValues(current, valueLevel, rowCount, selectedRows, selectedCount, pool);
+        decoderRow = firstRow + selection.getRowCount();
+        if (valueLevel > 0 && !current.definitionLevels().skipRepeatedValue(valueLevel, selection.getRowCount())) {
+            return nullMerger.readNullableValues(current, valueLevel, selection, pool);
         }
-        return nullMerger.shareDictionary(
-                selectedCount == rowCount
-                        ? current.values().readValues(rowCount)
-                        : current.values().readSelectedValues(rowCount, selectedRows, selectedCount));
+        return nullMerger.shareDictionary(current.values().readSelection(selection));
     }
 
     private Vector concatenateParts(List<Vector> parts, int rowCount) {

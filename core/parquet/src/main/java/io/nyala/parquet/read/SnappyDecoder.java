@@ -2,8 +2,8 @@ package io.nyala.parquet.read;
 
 import static io.nyala.parquet.ParquetFormatException.checkFormat;
 
-import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.parquet.read.PageDecompressor.Range;
+import io.nyala.vector.LittleEndian;
 
 /**
  * Decodes a raw Snappy block. A page of numbers compresses to a literal of a few bytes and a short copy per value, and

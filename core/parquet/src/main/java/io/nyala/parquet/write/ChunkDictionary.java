@@ -1,9 +1,9 @@
 package io.nyala.parquet.write;
 
-import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.BytesVectorBuilder;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LittleEndian;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.type.DataType;
 import it.unimi.dsi.fastutil.HashCommon;

@@ -2,8 +2,8 @@ package io.nyala.coordinator.copy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.LittleEndian;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.nyala.coordinator.copy;
 
 import io.nyala.coordinator.copy.InputBuffer.IncompleteInputException;
-import io.nyala.parquet.encoding.LittleEndian;
 import io.nyala.vector.BytesVectorBuilder;
+import io.nyala.vector.LittleEndian;
 
 /** Finds the rows of COPY's text and CSV formats. A row is stored without its line break. */
 final class TextRowSplitter implements RowSplitter {

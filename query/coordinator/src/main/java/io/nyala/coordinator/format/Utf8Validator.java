@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.UnsafeByteOperations;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
-import io.nyala.parquet.encoding.LittleEndian;
+import io.nyala.vector.LittleEndian;
 
 /** Validation of text that arrives from clients. */
 public final class Utf8Validator {

@@ -7,6 +7,8 @@ import io.nyala.function.bounds.BoundsEvaluator;
 import io.nyala.function.expression.Expression;
 import io.nyala.vector.Batch;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.RowRanges;
+import io.nyala.vector.kernel.Selection;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -54,9 +56,17 @@ final class FilterStep {
         return hasPassingEntry;
     }
 
-    RowFilter getRowFilter() {
+    /** Makes passedRows select the rows of input that pass. */
+    void filterBatch(Batch input, Selection passedRows) {
         rowFilter = rowFilter == null ? predicate.compileFilter(columns, context) : rowFilter;
-        return rowFilter;
+        int rowCount = input.rowCount();
+        if (rowFilter.tryMatchRows(input, passedRows.prepareBits(rowCount))) {
+            passedRows.acceptBits(rowCount);
+        } else {
+            int[] rows = RowRanges.getSequence(rowCount);
+            passedRows.acceptRows(
+                    rowCount, rowFilter.filterRows(input, rows, rowCount, passedRows.prepareRows(rowCount)));
+        }
     }
 
     void recordRows(int inputCount, int outputCount) {

@@ -12,14 +12,13 @@ import io.nyala.parquet.footer.RowGroup;
 import io.nyala.parquet.read.ColumnReader;
 import io.nyala.parquet.read.RowSelection;
 import io.nyala.storage.local.OpenFile;
-import io.nyala.storage.read.LiveRows;
 import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
 import io.nyala.vector.BytesVector;
 import io.nyala.vector.DictionaryVector;
-import io.nyala.vector.RowBitmaps;
-import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.kernel.KernelSwitch;
+import io.nyala.vector.kernel.Selection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,9 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
- * Reads row groups with late materialization: each predicate decodes its columns only for the rows that passed the
- * previous ones, and the other output columns are decoded last. Where pages are not cached, it plans their reads in the same
- * order: see RowGroupPart.Stage. Confined to one thread at a time.
+ * Reads row groups in steps of StepDecoder. Where pages are not cached, it plans their reads in the order of their use: see
+ * RowGroupPart.Stage. Confined to one thread at a time.
  */
 final class RowGroupScanner {
     /** The rows examined per step while the filter is selective, so that batches do not become tiny. */
@@ -65,27 +63,18 @@ final class RowGroupScanner {
     private final ScanProgram program;
     private final ScanColumnSource[] columns;
     private final RowGroupPruner pruner;
-    private final EncodedFilter encodedFilter;
+    private final StepDecoder decoder;
     private final ArrayPool pool;
     private final boolean hasManyFiles;
     private final long maxPlannedBytes;
     private final List<FilterStep> steps = new ArrayList<>();
     private final List<FilterStep> activeSteps = new ArrayList<>();
 
-    /** For each column, the index of the last of activeSteps that reads it; beyond all of them for an output. */
-    private final int[] lastUses;
-
-    private int[] passedIndexes = new int[0];
-    private int[] survivingRows = new int[0];
-    /** The result of filterRows, relative to its firstRow. */
-    private int[] selectedRows = new int[0];
-
     private @Nullable ParquetInput input;
     private @Nullable SplitCursor openCursor;
     private @Nullable RoaringBitmap deletedRows;
     private @Nullable RowGroupPart openPart;
     private int maxStepRowCount;
-    private boolean isSelective;
     private long examinedRowCount;
     /** Probes are used while this is positive. */
     private double probeCreditRows = 2 * WIDE_STEP_ROW_COUNT;
@@ -101,8 +90,7 @@ final class RowGroupScanner {
                 .map(column -> new ScanColumnSource(column, pool))
                 .toArray(ScanColumnSource[]::new);
         pruner = new RowGroupPruner(program, columns, hasManyFiles);
-        encodedFilter = new EncodedFilter(columns);
-        lastUses = new int[columns.length];
+        decoder = new StepDecoder(columns, program.outputIndexes, activeSteps, pool);
         for (ScanPredicate predicate : program.rowPredicates) {
             steps.add(new FilterStep(predicate, program.columns, context));
         }
@@ -157,7 +145,7 @@ final class RowGroupScanner {
             probeRows(part);
             return null;
         }
-        int stepRowCount = isSelective || columns.length == 0
+        int stepRowCount = decoder.isSelective() || columns.length == 0
                 ? maxStepRowCount
                 : Math.min(maxStepRowCount, Batch.TARGET_ROW_COUNT);
         int rowCount = countStepRows(part, part.nextRow, stepRowCount);
@@ -199,7 +187,7 @@ final class RowGroupScanner {
     }
 
     long getRetainedBytes() {
-        long byteCount = 8L * passedIndexes.length;
+        long byteCount = decoder.getRetainedBytes();
         for (ScanColumnSource column : columns) {
             byteCount += column.getRetainedBytes();
         }
@@ -231,6 +219,7 @@ final class RowGroupScanner {
 
     /** Returns false, and finishes part, if pruning leaves no row. */
     private boolean startPart(RowGroupPart part) {
+        KernelSwitch.verifyKernels();
         openPart = null;
         activeSteps.clear();
         for (ScanColumnSource column : columns) {
@@ -249,14 +238,7 @@ final class RowGroupScanner {
         if (!openColumns(part)) {
             return false;
         }
-        for (int stepIndex = 0; stepIndex < activeSteps.size(); stepIndex++) {
-            for (int columnIndex : activeSteps.get(stepIndex).predicate.columnIndexes()) {
-                lastUses[columnIndex] = stepIndex;
-            }
-        }
-        for (int columnIndex : program.outputIndexes) {
-            lastUses[columnIndex] = Integer.MAX_VALUE;
-        }
+        decoder.startRowGroup(part.firstRowIndex, deletedRows);
         openPart = part;
         return true;
     }
@@ -287,17 +269,18 @@ final class RowGroupScanner {
             return;
         }
         int rowCount;
-        int passedCount;
+        Selection passedRows;
         try {
             rowCount = countStepRows(part, firstRow, maxStepRowCount);
-            passedCount = filterRows(new Vector[columns.length], firstRow, rowCount);
+            passedRows = decoder.filterRows(firstRow, rowCount);
         } catch (NyalaException _) {
             // The scan may end before these rows. If it does not, decodeRows raises the error again.
             probeCreditRows = 0;
             return;
         }
-        int start = passedCount == 0 ? 0 : selectedRows[0];
-        int end = passedCount == 0 ? 0 : selectedRows[passedCount - 1] + 1;
+        int passedCount = passedRows.getSize();
+        int start = passedCount == 0 ? 0 : passedRows.getFirstRow();
+        int end = passedCount == 0 ? 0 : passedRows.getRows()[passedCount - 1] + 1;
         rows.removeRange(firstRow, firstRow + start);
         rows.removeRange(firstRow + end, firstRow + rowCount);
         examinedRowCount += rowCount - (end - start);
@@ -363,123 +346,22 @@ final class RowGroupScanner {
     private int countStepRows(RowGroupPart part, int firstRow, int stepRowCount) {
         int rowCount =
                 Math.min(stepRowCount - firstRow % stepRowCount, getRows(part).getRangeEnd(firstRow) - firstRow);
-        return encodedFilter.limitToPage(activeSteps, firstRow, rowCount);
-    }
-
-    /** Leaves the passing rows in selectedRows, and returns their count. */
-    private int filterRows(Vector[] vectors, int firstRow, int rowCount) {
-        int encodedStepCount = encodedFilter.applySteps(activeSteps, firstRow, rowCount);
-        // Deleted rows go before any predicate that could raise an error for one of them.
-        RoaringBitmap deferredRows = encodedStepCount == 0
-                        && isSelective
-                        && !activeSteps.isEmpty()
-                        && activeSteps.getFirst().predicate.isReorderable()
-                ? deletedRows
-                : null;
-        int selectedCount = deferredRows == null ? selectLiveRows(firstRow, rowCount) : rowCount;
-        int[] rows = selectedCount == rowCount ? RowRanges.getSequence(rowCount) : survivingRows;
-        for (int stepIndex = encodedStepCount; stepIndex < activeSteps.size() && selectedCount > 0; stepIndex++) {
-            int passedCount = applyStep(activeSteps.get(stepIndex), vectors, firstRow, rows, selectedCount);
-            if (stepIndex == 0 && deferredRows != null && passedCount > 0) {
-                passedCount = LiveRows.retainRows(deferredRows, getRowIndex(firstRow), passedIndexes, passedCount);
-            }
-            if (passedCount < selectedCount && passedCount > 0) {
-                rows = compactRows(vectors, rows, passedCount, stepIndex);
-            }
-            selectedCount = passedCount;
-        }
-        isSelective = selectedCount <= rowCount / 4;
-        selectedRows = rows;
-        return selectedCount;
-    }
-
-    /** Returns the number of rows that have passed encodedFilter and are not deleted. If it is below rowCount, they are in survivingRows. */
-    private int selectLiveRows(int firstRow, int rowCount) {
-        int selectedCount = encodedFilter.getSelectedCount();
-        if (selectedCount == 0 || (selectedCount == rowCount && deletedRows == null)) {
-            return selectedCount;
-        }
-        reserveSelections(selectedCount);
-        if (selectedCount == rowCount && deletedRows != null) {
-            return LiveRows.selectRows(deletedRows, getRowIndex(firstRow), rowCount, survivingRows);
-        }
-        encodedFilter.selectRows(rowCount, survivingRows);
-        return deletedRows == null
-                ? selectedCount
-                : LiveRows.retainRows(deletedRows, getRowIndex(firstRow), survivingRows, selectedCount);
-    }
-
-    /** Returns the index in the file of a row of the open row group. */
-    private int getRowIndex(int row) {
-        return Math.toIntExact(Objects.requireNonNull(openPart).firstRowIndex + row);
-    }
-
-    private void reserveSelections(int rowCount) {
-        if (passedIndexes.length < rowCount + RowBitmaps.SPARE_ROW_COUNT) {
-            passedIndexes =
-                    new int[Math.min(rowCount + rowCount / 4, WIDE_STEP_ROW_COUNT) + RowBitmaps.SPARE_ROW_COUNT];
-            survivingRows = new int[passedIndexes.length];
-        }
+        return decoder.limitToPage(firstRow, rowCount);
     }
 
     private @Nullable Batch decodeRows(int firstRow, int rowCount, int groupRowCount) {
-        Vector[] vectors = new Vector[columns.length];
-        int selectedCount = filterRows(vectors, firstRow, rowCount);
-        if (selectedCount == 0) {
+        Batch batch = decoder.decodeRows(firstRow, rowCount);
+        if (batch == null) {
             return null;
         }
-        loadColumns(program.outputIndexes, vectors, firstRow, selectedRows, selectedCount);
         long maxEntryCount = Math.max(
                 MAX_NUMBER_DICTIONARY_SIZE,
-                (long) groupRowCount * selectedCount / rowCount / MIN_ROWS_PER_NUMBER_ENTRY);
+                (long) groupRowCount * batch.rowCount() / rowCount / MIN_ROWS_PER_NUMBER_ENTRY);
         Vector[] outputs = new Vector[program.outputIndexes.length];
         for (int index = 0; index < outputs.length; index++) {
-            outputs[index] = flattenLargeDictionary(vectors[program.outputIndexes[index]], maxEntryCount);
+            outputs[index] = flattenLargeDictionary(batch.getColumn(index), maxEntryCount);
         }
-        return new Batch(outputs, selectedCount);
-    }
-
-    /** Leaves the indexes, among the selected rows, of those that pass in passedIndexes, and returns their count. */
-    private int applyStep(FilterStep step, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
-        reserveSelections(selectedCount);
-        loadColumns(step.predicate.columnIndexes(), vectors, firstRow, rows, selectedCount);
-        int passedCount = step.getRowFilter()
-                .filterRows(
-                        new Batch(vectors.clone(), selectedCount),
-                        RowRanges.getSequence(selectedCount),
-                        selectedCount,
-                        passedIndexes);
-        step.recordRows(selectedCount, passedCount);
-        return passedCount;
-    }
-
-    private void loadColumns(int[] columnIndexes, Vector[] vectors, int firstRow, int[] rows, int selectedCount) {
-        for (int index : columnIndexes) {
-            if (vectors[index] == null) {
-                vectors[index] = columns[index].readRows(firstRow, rows, selectedCount);
-            }
-        }
-    }
-
-    /** Narrows the decoded columns that are still needed to the passed rows, and returns the new selection. */
-    private int[] compactRows(@Nullable Vector[] vectors, int[] rows, int passedCount, int stepIndex) {
-        for (int index = 0; index < vectors.length; index++) {
-            Vector vector = vectors[index];
-            vectors[index] = vector != null && lastUses[index] > stepIndex
-                    ? pool.gatherRows(vector, passedIndexes, passedCount)
-                    : null;
-        }
-        int[] result = survivingRows;
-        if (rows != result) {
-            // No row had been dropped yet, so indexes are rows.
-            survivingRows = passedIndexes;
-            passedIndexes = result;
-            return survivingRows;
-        }
-        for (int index = 0; index < passedCount; index++) {
-            result[index] = result[passedIndexes[index]];
-        }
-        return result;
+        return new Batch(outputs, batch.rowCount());
     }
 
     private Vector flattenLargeDictionary(Vector vector, long maxEntryCount) {

@@ -20,6 +20,7 @@ import io.nyala.vector.LongVector;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.ValueRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.kernel.Selection;
 import io.nyala.vector.type.DataType;
 import java.util.Arrays;
 import java.util.List;
@@ -173,8 +174,10 @@ final class ScanColumnSource {
         return constant == null ? getReader().getMaxBatchRowCount(rowGroup) : Integer.MAX_VALUE;
     }
 
-    Vector readRows(int firstRow, int[] selectedRows, int selectedCount) {
+    Vector readRows(int firstRow, Selection selection) {
+        int selectedCount = selection.getSize();
         if (column.tableColumnId() == SystemColumns.ROW_INDEX) {
+            int[] selectedRows = selection.getRows();
             long[] rowIndexes = new long[selectedCount];
             Arrays.setAll(rowIndexes, index -> firstRowIndex + firstRow + selectedRows[index]);
             return new LongVector(rowIndexes, null, selectedCount);
@@ -185,7 +188,7 @@ final class ScanColumnSource {
             }
             return new ConstantVector(constant, selectedCount);
         }
-        Vector values = getReader().readRows(firstRow, selectedRows, selectedCount);
+        Vector values = getReader().readRows(firstRow, selection);
         if (validatesValues) {
             validateValues(values.toFlat());
         }

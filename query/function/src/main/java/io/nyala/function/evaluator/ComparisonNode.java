@@ -23,8 +23,8 @@ final class ComparisonNode implements ValueNode, FilterNode {
     @Override
     public int selectRows(Frame frame, int[] selectedRows) {
         int rowCount = frame.getRowCount();
-        FlatVector leftColumn = left.findBatchValues(frame);
-        FlatVector rightColumn = right.findBatchValues(frame);
+        FlatVector leftColumn = left.findBatchValues(frame.getBatch());
+        FlatVector rightColumn = right.findBatchValues(frame.getBatch());
         if (leftColumn != null && rightColumn != null) {
             return ComparisonKernels.selectRows(
                     operator, leftColumn, rightColumn, frame.getRows(), rowCount, selectedRows);

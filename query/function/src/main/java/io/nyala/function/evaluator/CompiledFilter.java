@@ -30,6 +30,11 @@ public final class CompiledFilter implements RowFilter {
     }
 
     @Override
+    public boolean tryMatchRows(Batch input, long[] bits) {
+        return node.tryMatchRows(input, bits);
+    }
+
+    @Override
     public byte @Nullable [] matchEntries(FlatVector dictionary, int rowCount) {
         return node instanceof SingleColumnFilter filter
                 ? budget.runEvaluation(() -> Optional.ofNullable(filter.selectEntries(dictionary, rowCount)))

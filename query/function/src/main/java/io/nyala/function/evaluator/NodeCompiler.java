@@ -217,7 +217,7 @@ final class NodeCompiler {
                 nodes.add(compileSingleColumnFilter(operand, () -> new TestNode(compileOperand(operand), range)));
             }
         }
-        return new AndFilter(nodes);
+        return nodes.size() == 1 ? nodes.getFirst() : new AndFilter(nodes);
     }
 
     private TestNode compileMembership(InList inList, boolean isNegated) {

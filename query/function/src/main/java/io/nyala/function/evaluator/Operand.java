@@ -1,6 +1,7 @@
 package io.nyala.function.evaluator;
 
 import io.nyala.function.column.Vectors;
+import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.Vector;
@@ -28,10 +29,10 @@ final class Operand {
         return flattenVector(node.evaluateFrame(frame));
     }
 
-    /** Returns one entry per row of the frame's batch if that needs no computation, and null otherwise. */
+    /** Returns one entry per row of batch if that needs no computation, and null otherwise. */
     @Nullable
-    FlatVector findBatchValues(Frame frame) {
-        return columnIndex >= 0 && frame.getBatch().getColumn(columnIndex) instanceof FlatVector vector ? vector : null;
+    FlatVector findBatchValues(Batch batch) {
+        return columnIndex >= 0 && batch.getColumn(columnIndex) instanceof FlatVector vector ? vector : null;
     }
 
     FlatVector flattenVector(Vector vector) {

@@ -4,6 +4,7 @@ import io.nyala.function.EvaluationBudget;
 import io.nyala.function.column.DictionaryCache;
 import io.nyala.function.column.EntrySelection;
 import io.nyala.function.column.Vectors;
+import io.nyala.vector.Batch;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
@@ -39,6 +40,11 @@ final class SingleColumnFilter implements FilterNode {
             }
         }
         return node.selectRows(frame, selectedRows);
+    }
+
+    @Override
+    public boolean tryMatchRows(Batch input, long[] bits) {
+        return node.tryMatchRows(input, bits);
     }
 
     @Nullable

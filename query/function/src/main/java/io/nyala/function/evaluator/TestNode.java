@@ -2,8 +2,11 @@ package io.nyala.function.evaluator;
 
 import io.nyala.function.column.Vectors;
 import io.nyala.function.kernel.NullTest;
+import io.nyala.function.kernel.RangeTest;
 import io.nyala.function.kernel.ValueTest;
+import io.nyala.vector.Batch;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,7 @@ final class TestNode implements ValueNode, FilterNode {
     @Override
     public int selectRows(Frame frame, int[] selectedRows) {
         int rowCount = frame.getRowCount();
-        FlatVector column = operand.findBatchValues(frame);
+        FlatVector column = operand.findBatchValues(frame.getBatch());
         if (column != null) {
             return applyTest(column, frame.getRows(), rowCount, selectedRows);
         }
@@ -31,6 +34,17 @@ final class TestNode implements ValueNode, FilterNode {
                 indexes,
                 applyTest(operand.evaluateFlat(frame), RowRanges.getSequence(rowCount), rowCount, indexes),
                 selectedRows);
+    }
+
+    @Override
+    public boolean tryMatchRows(Batch input, long[] bits) {
+        if (test instanceof RangeTest range
+                && operand.findBatchValues(input) instanceof LongVector values
+                && values.nulls() == null) {
+            range.matchRows(values.values(), input.rowCount(), bits);
+            return true;
+        }
+        return false;
     }
 
     @Override

@@ -9,8 +9,12 @@ import io.nyala.function.number.Floats;
 import io.nyala.vector.ConstantVector;
 import io.nyala.vector.DoubleVector;
 import io.nyala.vector.FlatVector;
+import io.nyala.vector.LongVector;
+import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
+import io.nyala.vector.kernel.Kernels;
 import io.nyala.vector.type.PhysicalType;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * date, timestamp, short numeric or float with a constant is such a range or its complement.
  */
 public record RangeTest(long min, long max, boolean isNegated) implements ValueTest {
-    /** If none of this many rows passes, it pays to test first whether any of the later ones does. */
-    private static final int SAMPLE_ROW_COUNT = 512;
-
     /** Returns the test for "value operator constant", or null if the values of type have no 64-bit sort key. */
     public static @Nullable RangeTest findTest(ComparisonOperator operator, Literal constant) {
         PhysicalType physicalType = constant.type().getPhysicalType();
@@ -50,10 +51,13 @@ public record RangeTest(long min, long max, boolean isNegated) implements ValueT
 
     @Override
     public int selectRows(FlatVector values, int[] rows, int rowCount, int[] selectedRows) {
-        boolean isFull = min == Long.MIN_VALUE && max == Long.MAX_VALUE;
-        if (min > max || isFull) {
+        if (values instanceof LongVector longs && rowCount == values.size() && rowCount >= Long.SIZE) {
+            long[] bits = new long[RowBitmaps.getWordCount(rowCount)];
+            matchRows(longs.values(), rowCount, bits);
+            return Kernels.getActive().selectRows(bits, rowCount, selectedRows);
+        } else if (min > max || isFull()) {
             System.arraycopy(rows, 0, selectedRows, 0, rowCount);
-            return isFull != isNegated ? rowCount : 0;
+            return isFull() != isNegated ? rowCount : 0;
         }
         // The loops need a width below 2^63. If the range is wider, its complement modulo 2^64 is not.
         boolean usesComplement = max - min < 0;
@@ -63,52 +67,29 @@ public record RangeTest(long min, long max, boolean isNegated) implements ValueT
         if (values instanceof DoubleVector doubles) {
             return selectDoubles(doubles.values(), start, width, flip, rows, rowCount, selectedRows);
         }
-        return rowCount == values.size()
-                ? selectFromAllLongs(Vectors.getLongs(values), start, width, flip, rowCount, selectedRows)
-                : selectLongs(Vectors.getLongs(values), start, width, flip, rows, rowCount, selectedRows);
+        return selectLongs(Vectors.getLongs(values), start, width, flip, rows, rowCount, selectedRows);
+    }
+
+    /** Fills a bitmap of RowBitmaps with the result for each of the first rowCount values. */
+    public void matchRows(long[] values, int rowCount, long[] bits) {
+        if (min > max || isFull()) {
+            Arrays.fill(bits, 0, RowBitmaps.getWordCount(rowCount), 0);
+        } else {
+            Kernels.getActive().matchRange(values, rowCount, min, max - min, bits);
+        }
+        if (isFull() != isNegated) {
+            RowBitmaps.invertBits(bits, rowCount);
+        }
+    }
+
+    private boolean isFull() {
+        return min == Long.MIN_VALUE && max == Long.MAX_VALUE;
     }
 
     /** Returns 0 if value - start is between 0 and width, and 1 otherwise. */
     private static int testOutside(long value, long start, long width) {
         long offset = value - start;
         return (int) ((offset | (width - offset)) >>> 63);
-    }
-
-    private static int selectFromAllLongs(
-            long[] values, long start, long width, int flip, int rowCount, int[] selectedRows) {
-        int sampleEnd = Math.min(rowCount, SAMPLE_ROW_COUNT);
-        int selectedCount = appendLongs(values, start, width, flip, 0, sampleEnd, selectedRows, 0);
-        return selectedCount == 0 && !hasMatch(values, start, width, flip, sampleEnd, rowCount)
-                ? 0
-                : appendLongs(values, start, width, flip, sampleEnd, rowCount, selectedRows, selectedCount);
-    }
-
-    /** Unlike the loops that select rows, this one compiles to SIMD instructions. */
-    private static boolean hasMatch(long[] values, long start, long width, int flip, int firstRow, int endRow) {
-        long flipMask = -flip;
-        long signs = 0;
-        for (int row = firstRow; row < endRow; row++) {
-            long offset = values[row] - start;
-            signs |= (offset | (width - offset)) ^ flipMask;
-        }
-        return signs < 0;
-    }
-
-    private static int appendLongs(
-            long[] values,
-            long start,
-            long width,
-            int flip,
-            int firstRow,
-            int endRow,
-            int[] selectedRows,
-            int earlierCount) {
-        int selectedCount = earlierCount;
-        for (int row = firstRow; row < endRow; row++) {
-            selectedRows[selectedCount] = row;
-            selectedCount += testOutside(values[row], start, width) ^ flip;
-        }
-        return selectedCount;
     }
 
     private static int selectLongs(

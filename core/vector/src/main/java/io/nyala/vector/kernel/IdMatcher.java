@@ -1,53 +1,75 @@
-package io.nyala.parquet.encoding;
+package io.nyala.vector.kernel;
 
-import static io.nyala.parquet.ParquetFormatException.checkFormat;
-
+import io.nyala.vector.LittleEndian;
 import io.nyala.vector.RowBitmaps;
 import java.util.Arrays;
 
 /**
- * Tests bit-packed dictionary ids against a set without unpacking them to an array. One table lookup tests up to four ids.
- * Immutable. See journal/encoded-filters.md.
+ * A set of dictionary ids, with the tables that test bit-packed ids against it without unpacking them to an array. One lookup
+ * tests up to four ids. Confined to one thread at a time. See journal/encoded-filters.md.
  */
-final class IdMatcher {
-    static final int MAX_BIT_WIDTH = 16;
+public final class IdMatcher {
+    public static final int MAX_BIT_WIDTH = 16;
 
     private static final int MAX_COMBINED_BITS = 14;
 
-    /** The array that this matcher was created from. */
-    final byte[] entryFlags;
+    /** Fewer ids, such as those that remain after a SIMD loop, are not worth building combinedMatches. */
+    private static final int MIN_COMBINED_COUNT = 128;
 
-    private final int bitWidth;
-    private final int idsPerLookup;
+    final int entryCount;
+    final int bitWidth;
 
-    /** For each combination of idsPerLookup ids, one bit per id; negative if one of them exceeds the dictionary. */
-    private final byte[] combinedMatches;
+    private final byte[] entryFlags;
 
+    /** Negative for an id that exceeds the dictionary. */
     private final byte[] singleMatches;
 
+    /** For each combination of idsPerLookup ids, one bit per id; negative if one of them exceeds the dictionary. */
+    private byte[] combinedMatches;
+
+    private int idsPerLookup = 1;
+    private int[] setWords = new int[0];
+
+    /** Negative once a tested id has exceeded the dictionary. */
+    private int testedSignBits;
+
     /** @param entryFlags 1 for each of the first entryCount ids that matches, and 0 for the others */
-    IdMatcher(byte[] entryFlags, int entryCount, int bitWidth) {
+    public IdMatcher(byte[] entryFlags, int entryCount, int bitWidth) {
         this.entryFlags = entryFlags;
+        this.entryCount = entryCount;
         this.bitWidth = bitWidth;
         singleMatches = Arrays.copyOf(entryFlags, 1 << bitWidth);
         Arrays.fill(singleMatches, Math.min(entryCount, singleMatches.length), singleMatches.length, (byte) -1);
-        byte[] matches = singleMatches;
-        int idCount = 1;
-        for (; idCount < 4 && 2 * idCount * bitWidth <= MAX_COMBINED_BITS; idCount *= 2) {
-            matches = combinePairs(matches, idCount);
-        }
-        combinedMatches = matches;
-        idsPerLookup = idCount;
+        combinedMatches = singleMatches;
     }
 
-    /** Returns 1 if id matches, and otherwise 0. */
-    int matchId(int id) {
-        checkIds(singleMatches[id]);
+    public boolean isCreatedFrom(byte[] otherFlags) {
+        return entryFlags == otherFlags;
+    }
+
+    /** Returns 1 if id matches, 0 if it does not, and -1 if it exceeds the dictionary. */
+    public int matchId(int id) {
         return singleMatches[id];
     }
 
-    /** Appends one bit for each of count ids, from firstIndex of the run at bytes[start], to a bitmap of firstBit bits. */
-    void matchPackedIds(byte[] bytes, int start, int firstIndex, int count, long[] bits, int firstBit) {
+    /** Returns a bitmap of at least minSize ids, in which a word's lowest id has its highest bit. */
+    int[] getSetWords(int minSize) {
+        if (setWords.length < minSize / Integer.SIZE) {
+            setWords = new int[minSize / Integer.SIZE];
+            for (int id = 0; id < entryCount; id++) {
+                setWords[id >>> 5] |= entryFlags[id] << ~id;
+            }
+        }
+        return setWords;
+    }
+
+    /** The scalar form of Kernels.matchIds. */
+    boolean matchPackedIds(byte[] bytes, int start, int firstIndex, int count, long[] bits, int firstBit) {
+        while (count >= MIN_COMBINED_COUNT && idsPerLookup < 4 && 2 * idsPerLookup * bitWidth <= MAX_COMBINED_BITS) {
+            combinedMatches = combinePairs(combinedMatches, idsPerLookup);
+            idsPerLookup *= 2;
+        }
+        testedSignBits = 0;
         for (int offset = 0; offset < count; ) {
             int index = firstIndex + offset;
             int idCount = (index & 7) == 0 ? Math.min(Long.SIZE, (count - offset) & ~7) : 0;
@@ -56,6 +78,7 @@ final class IdMatcher {
             if (idCount == 0) {
                 idCount = 1;
                 matches = matchId(BitUnpacker.unpackValue(bytes, start, bitWidth, index));
+                testedSignBits |= (int) matches;
             } else if (idsPerLookup == 4) {
                 matches = matchQuadruples(bytes, position, idCount);
             } else {
@@ -66,10 +89,7 @@ final class IdMatcher {
             RowBitmaps.appendBits(bits, firstBit + offset, matches, idCount);
             offset += idCount;
         }
-    }
-
-    static void checkIds(int signBits) {
-        checkFormat(signBits >= 0, "a dictionary id exceeds the dictionary");
+        return testedSignBits >= 0;
     }
 
     private long matchQuadruples(byte[] bytes, int start, int idCount) {
@@ -84,7 +104,7 @@ final class IdMatcher {
             signBits |= groupMatches;
             matches = matches << 8 | groupMatches;
         }
-        checkIds(signBits);
+        testedSignBits |= signBits;
         return matches;
     }
 
@@ -98,7 +118,7 @@ final class IdMatcher {
             signBits |= groupMatches;
             matches = matches << 8 | groupMatches;
         }
-        checkIds(signBits);
+        testedSignBits |= signBits;
         return matches;
     }
 
@@ -114,7 +134,7 @@ final class IdMatcher {
             signBits |= halfMatches;
             matches = matches << 4 | halfMatches;
         }
-        checkIds(signBits);
+        testedSignBits |= signBits;
         return matches;
     }
 

@@ -1,4 +1,4 @@
-package io.nyala.parquet.encoding;
+package io.nyala.vector;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

@@ -1,11 +1,13 @@
-package io.nyala.parquet.encoding;
+package io.nyala.vector.kernel;
+
+import io.nyala.vector.LittleEndian;
 
 /** Extracts values that are packed from the least significant bit. A group of 8 values takes bitWidth bytes. */
-final class BitUnpacker {
+public final class BitUnpacker {
     private BitUnpacker() {}
 
     /** Returns the value at index of the run that begins at bytes[start]. bitWidth is at most 32. */
-    static int unpackValue(byte[] bytes, int start, int bitWidth, int index) {
+    public static int unpackValue(byte[] bytes, int start, int bitWidth, int index) {
         long bitOffset = (long) index * bitWidth;
         long word = LittleEndian.getLong(bytes, start + (int) (bitOffset >>> 3));
         return (int) ((word >>> (bitOffset & 7)) & ((1L << bitWidth) - 1));
@@ -45,7 +47,7 @@ final class BitUnpacker {
     }
 
     /** For each i from from to to - 1, writes the value at indexes[i] + indexShift of the run to target[i]. */
-    static void unpackSelectedValues(
+    public static void unpackSelectedValues(
             byte[] bytes, int start, int bitWidth, int[] indexes, int indexShift, int from, int to, int[] target) {
         long firstBit = 8L * start + (long) indexShift * bitWidth;
         int mask = (int) ((1L << bitWidth) - 1);
@@ -56,7 +58,7 @@ final class BitUnpacker {
     }
 
     /** Returns the first position in indexes[from..to) whose entry is at least bound, or to. Entries may repeat. */
-    static int findFirstIndex(int[] indexes, int from, int to, int bound) {
+    public static int findFirstIndex(int[] indexes, int from, int to, int bound) {
         int low = from;
         int high = to;
         while (low < high) {

@@ -1,10 +1,9 @@
-package io.nyala.parquet.encoding;
+package io.nyala.vector.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.vector.RowBitmaps;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,11 +28,9 @@ class IdMatcherTest {
             int firstRow = random.nextInt(70);
             int rowCount = firstRow + count;
             long[] bits = new long[RowBitmaps.getWordCount(rowCount)];
-            matcher.matchPackedIds(bytes, 3, firstIndex, count, bits, firstRow);
-            int selectedCount = RowBitmaps.intersectBits(bits, bits, rowCount);
-            int[] selectedRows = new int[selectedCount + RowBitmaps.SPARE_ROW_COUNT];
-            RowBitmaps.selectRows(bits, rowCount, selectedRows);
-            assertThat(Arrays.copyOf(selectedRows, selectedCount))
+            assertThat(matcher.matchPackedIds(bytes, 3, firstIndex, count, bits, firstRow))
+                    .isTrue();
+            assertThat(BitSet.valueOf(bits).stream().toArray())
                     .isEqualTo(IntStream.range(firstRow, rowCount)
                             .filter(row ->
                                     entryFlags[BitUnpacker.unpackValue(bytes, 3, bitWidth, firstIndex + row - firstRow)]
@@ -50,10 +47,9 @@ class IdMatcherTest {
             byte[] bytes = new byte[64];
             bytes[index * bitWidth / 8] = (byte) (1 << (index * bitWidth % 8));
             long[] bits = new long[2];
-            matcher.matchPackedIds(bytes, 0, 0, index, bits, 0);
+            assertThat(matcher.matchPackedIds(bytes, 0, 0, index, bits, 0)).isTrue();
             assertThat(bits[0]).isEqualTo((1L << index) - 1);
-            assertThatThrownBy(() -> matcher.matchPackedIds(bytes, 0, 0, 16, new long[2], 0))
-                    .hasMessageContaining("exceeds the dictionary");
+            assertThat(matcher.matchPackedIds(bytes, 0, 0, 16, new long[2], 0)).isFalse();
         });
     }
 }
