@@ -14,6 +14,7 @@ import io.nyala.parquet.read.ColumnReader;
 import io.nyala.vector.RowBitmaps;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import io.nyala.vector.kernel.KernelSwitch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -25,8 +26,12 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damaged files give clean errors or values, and nothing else. The property nyala.fuzzCount sets the case count. */
 class ReaderFuzzTest {
@@ -39,8 +44,15 @@ class ReaderFuzzTest {
     @TempDir
     Path directory;
 
-    @Test
-    void mutatedFilesFailCleanly() throws IOException {
+    @AfterEach
+    void restoreKernels() {
+        KernelSwitch.forceKernels(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mutatedFilesFailCleanly(boolean usesSimd) throws IOException {
+        KernelSwitch.forceKernels(usesSimd);
         List<byte[]> seeds = new ArrayList<>();
         for (Path path : InteroperabilityTest.listFiles(InteroperabilityTest.PYARROW_DIRECTORY)) {
             seeds.add(Files.readAllBytes(path));
@@ -135,6 +147,11 @@ class ReaderFuzzTest {
                 for (int row = 0; row < rowCount; row++) {
                     values.getValue(column.getType(), row);
                 }
+                reader.openRowGroup(input, rowGroup, false);
+                int[] evenRows = IntStream.range(0, (rowCount + 1) / 2)
+                        .map(index -> 2 * index)
+                        .toArray();
+                assertThat(reader.readRows(0, evenRows, evenRows.length).size()).isEqualTo(evenRows.length);
                 reader.openRowGroup(input, rowGroup, false);
                 int encodedCount = Math.min(rowCount, reader.countEncodedRows(0));
                 if (encodedCount > 0) {

@@ -35,10 +35,13 @@ public final class KernelSwitch {
             String maxTier = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                     .getVMOption("TieredStopAtLevel")
                     .getValue();
-            if (maxTier.equals("4") && loadSimdKernels() instanceof SimdKernels kernels) {
+            boolean hasOptions =
+                    Object.class.getModule().isExported("jdk.internal.module", KernelSwitch.class.getModule());
+            if (hasOptions && maxTier.equals("4") && loadSimdKernels() instanceof SimdKernels kernels) {
                 activateOnceCompiled(kernels);
             } else {
-                LOG.info("Scans use scalar kernels, since SIMD needs the C2 compiler and vectors of 256 or 512 bits");
+                LOG.info(
+                        "Scans use scalar kernels, since SIMD needs bin/jvm.options, C2, and vectors of 256 or 512 bits");
             }
         });
     }

@@ -202,7 +202,7 @@ final class KernelComparison {
         for (int index = 0; index < values.length * bitWidth; index++) {
             int bit = 8 * start + firstIndex * bitWidth + index;
             long valueBit = values[index / bitWidth] >>> (index % bitWidth) & 1;
-            bytes[bit / 8] = (byte) (bytes[bit / 8] & ~(1 << (bit % 8)) | valueBit << (bit % 8));
+            bytes[bit / 8] = (byte) ((bytes[bit / 8] & ~(1 << (bit % 8))) | valueBit << (bit % 8));
         }
         long mask = bitWidth == 0 ? 0 : -1L >>> -bitWidth;
         return new Packed(

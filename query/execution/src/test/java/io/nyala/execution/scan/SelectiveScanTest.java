@@ -56,7 +56,7 @@ class SelectiveScanTest {
         for (double nullShare : new double[] {0, 0.02, 0.9}) {
             IntPredicate isNull = _ -> values.nextDouble() < nullShare;
             addColumn(DataType.BIGINT, isNull, row -> row + 5L);
-            addColumn(DataType.BIGINT, isNull, row -> row / 3L + row / 5000 * 1000);
+            addColumn(DataType.BIGINT, isNull, row -> row / 3L + row / 5000 * 1000L);
             addColumn(DataType.INTEGER, isNull, _ -> values.nextLong(7));
             addColumn(DataType.INTEGER, isNull, _ -> values.nextLong(800));
             addColumn(DataType.INTEGER, isNull, row -> row % 4000 < 2000 ? row / 700L : values.nextLong(50));
