@@ -69,7 +69,7 @@ public final class PruningCommand implements Runnable {
                 times.isEmpty() || System.nanoTime() < endNanos; ) {
             long startNanos = System.nanoTime();
             selectedCount = OfflinePlanner.planQuery(snapshot, sql, 250).scans().stream()
-                    .mapToInt(scan -> scan.files().size())
+                    .mapToInt(scan -> scan.files().getFileCount())
                     .sum();
             times.add(Figures.getElapsedMillis(startNanos));
         }

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongPredicate;
 import org.roaringbitmap.RoaringBitmap;
 
 /** A store with one replica of each file and no peers, for running the executor outside a cluster. */
@@ -47,8 +48,8 @@ public final class LocalFileStore implements FileStore {
     }
 
     @Override
-    public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
-        return true;
+    public LongPredicate getConfirmations(WorkerInfo worker) {
+        return _ -> true;
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.storage.proto.DiskStatus;
 import io.nyala.storage.proto.TaskStatus;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /** The state of the replicas on all workers. Thread-safe. */
 public interface ReplicaStatus {
@@ -13,7 +14,12 @@ public interface ReplicaStatus {
      * Whether this incarnation of worker, a member of the file's replica set, has confirmed that it holds the file. It has
      * not while it is starting or restoring, or if its replica is damaged. Takes no lock, and costs two hash lookups.
      */
-    boolean isReplicaConfirmed(WorkerInfo worker, DataFile file);
+    default boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
+        return file.isExternal() || getConfirmations(worker).test(file.getContentId());
+    }
+
+    /** Returns isReplicaConfirmed for the content ids of many replicated files of worker. It may ignore later reports. */
+    LongPredicate getConfirmations(WorkerInfo worker);
 
     /** Whether worker has checked its disks, and lacks the confirmation of some replica. Takes no lock. */
     default boolean hasDamagedReplicas(WorkerInfo worker) {

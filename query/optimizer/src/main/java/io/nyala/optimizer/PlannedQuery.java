@@ -16,13 +16,13 @@ import java.util.List;
  */
 public record PlannedQuery(
         DistributedPlan plan,
-        List<ScanFiles> scans,
+        List<BoundScan> scans,
         IdentityHashMap<PlanNode, Double> estimatedRowCounts,
         List<KeyQuery> keyQueries,
         PlanChecks checks)
         implements PlanPrinter.Annotations {
     public PlannedQuery(
-            DistributedPlan plan, List<ScanFiles> scans, IdentityHashMap<PlanNode, Double> estimatedRowCounts) {
+            DistributedPlan plan, List<BoundScan> scans, IdentityHashMap<PlanNode, Double> estimatedRowCounts) {
         this(plan, scans, estimatedRowCounts, List.of(), PlanChecks.NONE);
     }
 
@@ -39,8 +39,8 @@ public record PlannedQuery(
         Double rowCount = estimatedRowCounts.get(node);
         String description = rowCount == null ? "" : "estimated rows: " + Math.round(rowCount);
         if (node instanceof PlanNode.TableScan scan) {
-            ScanFiles files = scans.get(scan.scanId());
-            description += ", files: " + files.files().size() + " of "
+            BoundScan files = scans.get(scan.scanId());
+            description += ", files: " + files.files().getFileCount() + " of "
                     + files.table().getStatistics().fileCount();
         }
         return description;

@@ -47,7 +47,7 @@ class FileDivisionTest {
         PlannedQuery join = planQuery(
                 "SELECT sum(a.segment + b.segment) FROM customers a JOIN customers b ON a.id = b.id + 1 WHERE b.region_id < 5");
         assertThat(join.scans())
-                .allSatisfy(scan -> assertThat(scan.divideFiles()).hasSize(8));
+                .allSatisfy(scan -> assertThat(scan.divideFiles().listFiles()).hasSize(8));
     }
 
     private static void assertWholeFile(PlannedQuery query) {
@@ -55,6 +55,6 @@ class FileDivisionTest {
     }
 
     private static List<ScanFile> listScheduledFiles(PlannedQuery query) {
-        return query.scans().getFirst().divideFiles();
+        return query.scans().getFirst().divideFiles().listFiles();
     }
 }

@@ -62,12 +62,15 @@ class FilePruningTest {
         List<ScanFile> files = planQuery("SELECT * FROM parcels WHERE id % 2 = 0 ORDER BY weight LIMIT 1")
                 .scans()
                 .getFirst()
-                .files();
+                .files()
+                .listFiles();
 
         assertThat(files.getLast().fileId() % FileIds.SEQUENCE_LIMIT).isEqualTo(7);
     }
 
     private static int countFiles(PlannedQuery query) {
-        return query.scans().stream().mapToInt(scan -> scan.files().size()).sum();
+        return query.scans().stream()
+                .mapToInt(scan -> scan.files().getFileCount())
+                .sum();
     }
 }

@@ -135,7 +135,7 @@ final class JoinPlanningTest {
 
         assertThat(query.scans())
                 .singleElement()
-                .satisfies(scan -> assertThat(scan.files()).hasSize(3));
+                .satisfies(scan -> assertThat(scan.files().listFiles()).hasSize(3));
         assertThat(planQuery("WITH s AS (SELECT id FROM depots LIMIT 9) SELECT * FROM s a JOIN s b USING (id)")
                         .scans())
                 .hasSize(1);

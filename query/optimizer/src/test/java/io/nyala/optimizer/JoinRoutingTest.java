@@ -67,7 +67,9 @@ class JoinRoutingTest {
                 WORKER_COUNT,
                 Set.of(OptionalRule.CHECK_BENEFITS, OptionalRule.REDUCE_PROBE_SIDES));
 
-        assertThat(query.scans()).extracting(scan -> scan.files().size()).containsExactlyInAnyOrder(1, 4000);
+        assertThat(query.scans())
+                .extracting(scan -> scan.files().getFileCount())
+                .containsExactlyInAnyOrder(1, 4000);
     }
 
     @Test

@@ -81,7 +81,7 @@ class KeyQueryTest {
     private static int countFiles(PlannedQuery query, List<List<Object>> rows) {
         return query.keyQueries().getFirst().restrictScans(query, rows).scans().stream()
                 .filter(scan -> scan.table().getName().equals("shipments"))
-                .mapToInt(scan -> scan.files().size())
+                .mapToInt(scan -> scan.files().getFileCount())
                 .sum();
     }
 }

@@ -64,7 +64,7 @@ final class PartitionPruningTest {
     void prunesThroughJoinKeysAndDisjunctions() {
         assertThat(planQuery("SELECT 1 FROM shipments s JOIN events e ON e.day = s.day WHERE s.day < '2026-01-04'")
                         .scans())
-                .allSatisfy(scan -> assertThat(scan.files()).hasSize(3));
+                .allSatisfy(scan -> assertThat(scan.files().listFiles()).hasSize(3));
         assertThat(
                         listFiles(
                                 "SELECT 1 FROM readings WHERE (gateway = 1 AND temperature = 1) OR (gateway = 2 AND temperature = 2)"))
@@ -88,8 +88,8 @@ final class PartitionPruningTest {
     }
 
     private static List<ScanFile> listFiles(String sql) {
-        List<ScanFiles> scans = planQuery(sql).scans();
+        List<BoundScan> scans = planQuery(sql).scans();
         assertThat(scans).hasSize(1);
-        return scans.getFirst().files();
+        return scans.getFirst().files().listFiles();
     }
 }

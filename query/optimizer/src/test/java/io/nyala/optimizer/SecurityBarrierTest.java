@@ -41,7 +41,7 @@ class SecurityBarrierTest {
     void onlyConditionsOnVisiblePartitionKeysReachTheScanOfAViewThatHidesRows() {
         PlannedQuery planned = planView("SELECT id FROM " + SHIPMENTS + CONDITIONS);
 
-        assertThat(planned.scans().getFirst().files()).hasSize(1);
+        assertThat(planned.scans().getFirst().files().listFiles()).hasSize(1);
         assertThat(formatScan(planned)).contains("status = 1").doesNotContain("/", "weight > 5");
     }
 
@@ -50,7 +50,7 @@ class SecurityBarrierTest {
         PlannedQuery planned =
                 planView("SELECT id FROM " + SHIPMENTS + CONDITIONS, BarrierPruning.DEFERRED, false, Set.of());
 
-        assertThat(planned.scans().getFirst().files()).hasSize(100);
+        assertThat(planned.scans().getFirst().files().listFiles()).hasSize(100);
         assertThat(formatScan(planned)).contains("status = 1").doesNotContain("/", "weight > 5", "2026-01-02");
     }
 
@@ -59,7 +59,7 @@ class SecurityBarrierTest {
         PlannedQuery planned =
                 planView("SELECT id FROM " + RECENT_SHIPMENTS + CONDITIONS, BarrierPruning.DEFERRED, false, Set.of());
 
-        assertThat(planned.scans().getFirst().files()).hasSize(1);
+        assertThat(planned.scans().getFirst().files().listFiles()).hasSize(1);
         assertThat(formatScan(planned)).contains("weight > 5").doesNotContain("/");
     }
 
@@ -79,12 +79,14 @@ class SecurityBarrierTest {
         assertThat(planView("SELECT * FROM " + ALL_ORDERS + " " + clause)
                         .scans()
                         .getFirst()
-                        .files())
+                        .files()
+                        .listFiles())
                 .hasSize(1);
         assertThat(planView("SELECT * FROM " + ORDERS + " " + clause)
                         .scans()
                         .getFirst()
-                        .files())
+                        .files()
+                        .listFiles())
                 .hasSize(1000);
     }
 
@@ -101,9 +103,13 @@ class SecurityBarrierTest {
             assertThat(planView(template.formatted(view), pruning, true, Set.of())
                             .scans()
                             .getFirst()
-                            .files())
-                    .isEqualTo(
-                            planView("SELECT * FROM " + view).scans().getFirst().files());
+                            .files()
+                            .listFiles())
+                    .isEqualTo(planView("SELECT * FROM " + view)
+                            .scans()
+                            .getFirst()
+                            .files()
+                            .listFiles());
         }
     }
 

@@ -17,7 +17,11 @@ public final class ScanCost {
 
     public static double estimateFileNanos(PlanNode.TableScan scan, long rowCount) {
         return (scan.rollup() == null || scan.rollup().isBuiltOnDemand() ? FILE_NANOS : ROLLUP_ENTRY_NANOS)
-                + scan.getReadRowShare()
-                        * estimateNanos(0, rowCount, scan.columns().size());
+                + (double) rowCount * estimateRowNanos(scan);
+    }
+
+    /** Returns what each stored row adds to estimateFileNanos. */
+    public static double estimateRowNanos(PlanNode.TableScan scan) {
+        return scan.getReadRowShare() * estimateNanos(0, 1, scan.columns().size());
     }
 }

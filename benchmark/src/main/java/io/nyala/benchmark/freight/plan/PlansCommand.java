@@ -135,7 +135,7 @@ public final class PlansCommand implements Runnable {
                 view,
                 workers.get(random.nextInt(workers.size())),
                 setId -> state.getReplicaSet(setId).workerNames(),
-                (_, _) -> true,
+                _ -> _ -> true,
                 new Exclusions(),
                 new SchedulingHistory(() -> 0),
                 1,
@@ -157,7 +157,7 @@ public final class PlansCommand implements Runnable {
         figuresByTemplate.computeIfAbsent(name, _ -> new ArrayList<>()).add(new double[] {
             (double) (plannedNanos - startNanos) / 1e6,
             (double) (scheduledNanos - plannedNanos) / 1e6,
-            plan.scans().stream().mapToInt(scan -> scan.files().size()).sum(),
+            plan.scans().stream().mapToInt(scan -> scan.files().getFileCount()).sum(),
             nodes.size(),
             schedule.consumerIds().values().stream()
                     .mapToInt(id -> schedule.nodesByFragmentId().get(id).size())
@@ -175,9 +175,10 @@ public final class PlansCommand implements Runnable {
             workNanosByWorker.merge(node.getWorker().name(), node.getWorkNanos(), Double::sum);
             node.getFilesByScanId()
                     .values()
-                    .forEach(files -> files.forEach(file -> readerNamesByFileId
-                            .computeIfAbsent(file.fileId(), _ -> HashMultiset.create())
-                            .add(node.getWorker().name())));
+                    .forEach(files -> files.listFiles()
+                            .forEach(file -> readerNamesByFileId
+                                    .computeIfAbsent(file.fileId(), _ -> HashMultiset.create())
+                                    .add(node.getWorker().name())));
         }
     }
 

@@ -83,6 +83,9 @@ public interface Manifest {
     /** As ScanFile.countVariableBytes. */
     long countVariableBytes(int fileIndex);
 
+    /** Whether countVariableBytes may be other than 0. Reads only the header. */
+    boolean hasVariableFields();
+
     default List<Object> getPartitionValues(int fileIndex) {
         return getFile(fileIndex).partitionValues();
     }

@@ -208,6 +208,15 @@ public final class PackedManifest implements Manifest {
     }
 
     @Override
+    public boolean hasVariableFields() {
+        boolean hasDictionary = false;
+        for (KeyColumn key : keys) {
+            hasDictionary |= key.dictionarySize > 0;
+        }
+        return hasDictionary || externalSources != null;
+    }
+
+    @Override
     public int getColumnMappingId(int fileIndex) {
         return (int) mappingIds.getValue(fileIndex);
     }

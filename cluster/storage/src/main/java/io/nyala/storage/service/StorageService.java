@@ -80,6 +80,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -212,8 +213,8 @@ public final class StorageService implements FileStore, AutoCloseable {
     }
 
     @Override
-    public boolean isReplicaConfirmed(WorkerInfo worker, DataFile file) {
-        return file.isExternal() || reports.isReplicaConfirmed(worker, file.getContentId());
+    public LongPredicate getConfirmations(WorkerInfo worker) {
+        return reports.getConfirmations(worker);
     }
 
     @Override

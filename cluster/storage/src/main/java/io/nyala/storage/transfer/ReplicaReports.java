@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -230,11 +231,19 @@ public final class ReplicaReports {
 
     /** @param worker a member of the replica set of the file */
     public boolean isReplicaConfirmed(WorkerInfo worker, long fileId) {
+        return getConfirmations(worker).test(fileId);
+    }
+
+    /** As ReplicaStatus.getConfirmations. */
+    public LongPredicate getConfirmations(WorkerInfo worker) {
         if (worker.name().equals(services.getLocalName())) {
-            return isDiskChecked && !hasFailedDisk && !suspects.containsFile(fileId);
+            return fileId -> isDiskChecked && !hasFailedDisk && !suspects.containsFile(fileId);
         }
         LongSet fileIds = findSuspectFileIds(worker);
-        return fileIds != null && !fileIds.contains(fileId);
+        if (fileIds == null) {
+            return _ -> false;
+        }
+        return fileIds.isEmpty() ? _ -> true : fileId -> !fileIds.contains(fileId);
     }
 
     public boolean hasDamagedReplicas(WorkerInfo worker) {

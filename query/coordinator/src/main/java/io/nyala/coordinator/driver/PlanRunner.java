@@ -15,9 +15,9 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.materialized.MaterializedViews;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.estimate.NarrowedRows;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.VisibleStatistics;
@@ -304,7 +304,7 @@ public final class PlanRunner implements SourceQuery.Runner {
     }
 
     /** A compressed size would show whether a restricted writer's value repeats a hidden one. */
-    private double estimateFileBytes(ScanFiles files, VisibleStatistics statistics, Plan plan) {
+    private double estimateFileBytes(BoundScan files, VisibleStatistics statistics, Plan plan) {
         TableMetadata table = files.table();
         double rowBytes = HiddenRows.hasRestrictedWriter(plan.scope().getSnapshot(), table)
                 ? ScanLimit.estimateRowBits(table, statistics.getStatistics(table), _ -> true) / Byte.SIZE

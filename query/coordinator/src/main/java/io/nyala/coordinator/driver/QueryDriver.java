@@ -138,7 +138,7 @@ final class QueryDriver {
                 query,
                 plan.scope().getSnapshot(),
                 services.metadata()::getSnapshot,
-                services.fileStore()::isReplicaConfirmed,
+                services.fileStore()::getConfirmations,
                 plan.scope().evaluationContext(),
                 options,
                 session.getCatalogCalls().createWriteOpener(this::writesTemporaryTable));

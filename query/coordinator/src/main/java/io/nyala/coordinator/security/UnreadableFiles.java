@@ -6,11 +6,12 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.RestoredState;
-import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.partition.PartitionPruner;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.runtime.schedule.ReplicaSets;
 import io.nyala.storage.ReplicaStatus;
 import java.util.BitSet;
@@ -27,7 +28,7 @@ import java.util.stream.Collectors;
  * @param latest the worker's current metadata, which knows where repair has moved the files
  */
 public record UnreadableFiles(MetadataSnapshot latest, MembershipView view, ReplicaStatus replicas) {
-    public void checkScans(List<ScanFiles> scans, Supplier<PartitionPruner> prunerFactory) {
+    public void checkScans(List<BoundScan> scans, Supplier<PartitionPruner> prunerFactory) {
         Set<String> intactNames = view.getWorkers().stream()
                 .filter(worker -> worker.state() != WorkerState.DEAD && !replicas.hasDamagedReplicas(worker))
                 .map(WorkerInfo::name)
@@ -42,12 +43,15 @@ public record UnreadableFiles(MetadataSnapshot latest, MembershipView view, Repl
             return;
         }
         PartitionPruner pruner = prunerFactory.get();
-        for (ScanFiles scan : scans) {
-            ScanFiles.Narrowing narrowing = scan.narrowing();
-            for (ScanFile file : narrowing == null
+        for (BoundScan scan : scans) {
+            BoundScan.Narrowing narrowing = scan.narrowing();
+            ScanSet files = narrowing == null
                     ? scan.files()
-                    : pruner.pruneScan(narrowing.plannedScan()).listFilesInSets(setIds::get)) {
-                if (file instanceof DataFile data && !data.isExternal() && setIds.get(data.replicaSetId())) {
+                    : pruner.pruneScan(narrowing.plannedScan()).getFiles();
+            for (FileCursor file = files.openCursor(); file.advance(); ) {
+                if (!file.isExternal()
+                        && setIds.get(file.getReplicaSetId())
+                        && file.getFile() instanceof DataFile data) {
                     checkFile(data, scan.table());
                 }
             }

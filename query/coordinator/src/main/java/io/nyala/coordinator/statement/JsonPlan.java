@@ -1,8 +1,8 @@
 package io.nyala.coordinator.statement;
 
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanPrinter;
@@ -77,9 +77,9 @@ final class JsonPlan {
                         WORD_BOUNDARY.matcher(node.getClass().getSimpleName()).replaceAll(" "))
                 .put("Description", PlanPrinter.formatNode(node));
         if (node instanceof PlanNode.TableScan scan) {
-            ScanFiles files = query.scans().get(scan.scanId());
+            BoundScan files = query.scans().get(scan.scanId());
             object.put("Relation Name", files.table().getName())
-                    .put("Files", files.files().size());
+                    .put("Files", files.files().getFileCount());
         }
         Double rowCount = query.estimatedRowCounts().get(node);
         if (rowCount != null) {

@@ -3,9 +3,9 @@ package io.nyala.optimizer.adaptive;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.fragment.Fragmenter;
 import io.nyala.optimizer.join.ChooseBuildSides;
 import io.nyala.optimizer.partition.PrunedScan;
@@ -99,7 +99,7 @@ record SampledPlan(PlanNode root, List<Double> scaleFactors, Map<Column, ScanFil
         PlannedQuery planned = new Fragmenter(state).createFragments(new ChooseBuildSides(state).rewritePlan(pruned));
         Map<Column, ScanFile> files = new HashMap<>();
         samples.forEach(sample -> files.putAll(sample.filesByColumn));
-        List<ScanFiles> scans = new ArrayList<>(planned.scans());
+        List<BoundScan> scans = new ArrayList<>(planned.scans());
         for (Fragment fragment : planned.plan().fragments()) {
             for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
                 ScanFile file = scan.outputs().isEmpty()
@@ -108,7 +108,7 @@ record SampledPlan(PlanNode root, List<Double> scaleFactors, Map<Column, ScanFil
                 if (file != null) {
                     scans.set(
                             scan.scanId(),
-                            new ScanFiles(scans.get(scan.scanId()).table(), List.of(file)));
+                            new BoundScan(scans.get(scan.scanId()).table(), List.of(file)));
                 }
             }
         }

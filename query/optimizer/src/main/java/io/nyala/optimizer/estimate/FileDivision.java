@@ -1,8 +1,8 @@
 package io.nyala.optimizer.estimate;
 
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.SystemColumns;
@@ -24,7 +24,7 @@ public final class FileDivision {
 
     private FileDivision() {}
 
-    /** Returns ScanFiles.partRowCount for a scan that is not replicated, and that reads files to their end. */
+    /** Returns BoundScan.partRowCount for a scan that is not replicated, and that reads files to their end. */
     public static long choosePartRowCount(
             TableScan scan, PrunedScan files, double outputRowCount, PlanningContext context) {
         boolean isBeneficial = context.workerCount() <= MAX_WORKER_COUNT
@@ -35,7 +35,7 @@ public final class FileDivision {
                 || scan.rollup() != null
                 || files.isExternal()
                 || !context.isEnabled(OptionalRule.DIVIDE_FILES)) {
-            return ScanFiles.WHOLE_FILES;
+            return BoundScan.WHOLE_FILES;
         }
         long step = context.isEnabled(OptionalRule.CHECK_BENEFITS) ? ROW_COUNT_STEP : 1;
         return step * Math.max(1, Math.ceilDiv(files.getRowCount(), step * PARTS_PER_WORKER * context.workerCount()));

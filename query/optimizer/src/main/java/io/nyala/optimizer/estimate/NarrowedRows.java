@@ -5,9 +5,8 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Comparison;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.statistics.ColumnStatistics;
-import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.tree.DeferredConditions;
@@ -34,10 +33,10 @@ public final class NarrowedRows {
         candidates = pruner.pruneScan(scan);
     }
 
-    public static double estimateRowCount(ScanFiles files, PartitionPruner pruner) {
-        ScanFiles.Narrowing narrowing = files.narrowing();
+    public static double estimateRowCount(BoundScan files, PartitionPruner pruner) {
+        BoundScan.Narrowing narrowing = files.narrowing();
         if (narrowing == null) {
-            return files.files().stream().mapToDouble(ScanFile::getLiveRowCount).sum();
+            return (double) files.files().getLiveRowCount();
         }
         NarrowedRows rows = new NarrowedRows(pruner, narrowing.plannedScan(), files.areIndexesEnabled());
         double share = rows.estimateShare(Expressions.splitConjuncts(rows.scan.filter()).stream()

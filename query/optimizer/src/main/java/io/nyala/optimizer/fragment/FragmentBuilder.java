@@ -6,10 +6,9 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expressions;
-import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
@@ -18,6 +17,7 @@ import io.nyala.optimizer.partition.FilePairs;
 import io.nyala.optimizer.partition.PartitionPruner;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.partition.ScanRanges;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.state.JoinRoute;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.DeferredConditions;
@@ -60,7 +60,7 @@ final class FragmentBuilder {
     private final CardinalityEstimator estimator;
     private final CostModel costModel;
     private final List<Fragment> fragments = new ArrayList<>();
-    private final List<ScanFiles> scans = new ArrayList<>();
+    private final List<BoundScan> scans = new ArrayList<>();
 
     /** By scan id, the scans with their whole filters. */
     private final List<TableScan> logicalScans = new ArrayList<>();
@@ -80,7 +80,7 @@ final class FragmentBuilder {
                 .anyMatch(fragment ->
                         PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance))) {
             // Each node writes files of its own, which would be smaller and have overlapping bounds.
-            scans.replaceAll(ScanFiles::withWholeFiles);
+            scans.replaceAll(BoundScan::withWholeFiles);
         }
         return new PlannedQuery(new DistributedPlan(List.copyOf(fragments)), List.copyOf(scans), rowCounts);
     }
@@ -95,13 +95,12 @@ final class FragmentBuilder {
         PrunedScan pruned = pruner.pruneScan(scan);
         Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
         long listedRowCount = filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE;
-        long maxFileCount = Math.min(pruned.getFileCount(), listedRowCount);
-        ScanFiles.reserveMemory(context, maxFileCount, pruned.countVariableBytes(maxFileCount));
-        List<ScanFile> files = pruner.listFiles(scan, listedRowCount);
+        ScanSet files = pruner.selectFiles(scan, listedRowCount);
+        BoundScan.reserveMemory(context, files);
         if (files.isEmpty() && scan != plannedScan) {
             // The fragments must be the same as if a file of hidden rows had matched.
             filter = scan.filter();
-            files = pruner.listFiles(plannedScan, 1);
+            files = pruner.selectFiles(plannedScan, 1);
         }
         files = FilePairs.addPartners(scan, files, pruner);
         if (files.isEmpty()) {
@@ -122,16 +121,16 @@ final class FragmentBuilder {
         long partRowCount = scan == plannedScan && !isReplicated && minRowCount == Long.MAX_VALUE
                 ? FileDivision.choosePartRowCount(
                         node, pruned, estimator.estimateNode(scan).rowCount(), context)
-                : ScanFiles.WHOLE_FILES;
-        scans.add(new ScanFiles(
+                : BoundScan.WHOLE_FILES;
+        scans.add(new BoundScan(
                 pruned.getTable(),
                 files,
-                scan == plannedScan ? null : new ScanFiles.Narrowing(plannedScan, List.of()),
+                scan == plannedScan ? null : new BoundScan.Narrowing(plannedScan, List.of()),
                 partRowCount,
                 pruner.getIndexes().areIndexesEnabled(pruned.getTable().getId())));
         logicalScans.add(scan);
-        int nodeCount = scan == plannedScan && partRowCount == ScanFiles.WHOLE_FILES
-                ? costModel.estimateScanNodeCount(files.size())
+        int nodeCount = scan == plannedScan && partRowCount == BoundScan.WHOLE_FILES
+                ? costModel.estimateScanNodeCount(files.getFileCount())
                 : estimator.estimateNode(plannedScan).nodeCount();
         return new Branch(
                 pruner.getIndexes().restrictRows(node, scan, pruned), Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
@@ -213,9 +212,9 @@ final class FragmentBuilder {
     /** Whether saving a shuffle is worth the nodes that origin's scan loses if its files stay whole. */
     boolean affordsWholeFiles(KeyOrigin origin) {
         int scanId = origin.scan().scanId();
-        ScanFiles scan = scans.get(scanId);
-        return context.acceptsRewrite(scan.partRowCount() == ScanFiles.WHOLE_FILES
-                || MIN_PARTS_SPEEDUP * scan.files().size()
+        BoundScan scan = scans.get(scanId);
+        return context.acceptsRewrite(scan.partRowCount() == BoundScan.WHOLE_FILES
+                || MIN_PARTS_SPEEDUP * scan.files().getFileCount()
                         > estimator.estimateNode(logicalScans.get(scanId)).nodeCount());
     }
 
@@ -236,15 +235,15 @@ final class FragmentBuilder {
         }
         Map<Long, KeyRange> ranges = getRanges(origin).getRangesByFileId();
         ScanRanges otherRanges = getRanges(other);
-        ScanFiles scan = scans.get(origin.scan().scanId());
-        List<ScanFile> files = Plans.filterList(scan.files(), file -> {
-            KeyRange range = ranges.get(file.fileId());
+        BoundScan scan = scans.get(origin.scan().scanId());
+        ScanSet files = scan.files().filterFiles(file -> {
+            KeyRange range = ranges.get(file.getFileId());
             return range != null && otherRanges.countOverlaps(range) > 0;
         });
         scans.set(
                 origin.scan().scanId(),
                 scan.narrowFiles(
-                        files.isEmpty() ? List.of(scan.files().getFirst()) : files,
+                        files.isEmpty() ? scan.files().keepFirstFile() : files,
                         logicalScans.get(origin.scan().scanId()),
                         List.of()));
     }

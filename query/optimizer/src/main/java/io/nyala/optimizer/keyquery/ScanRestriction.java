@@ -5,12 +5,13 @@ import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.KeyQuery;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.rule.ExpressionSimplifier;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.state.PlanningState;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.DistributedPlan;
@@ -19,10 +20,10 @@ import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** @param type the type of the column that query summarizes */
 record ScanRestriction(
@@ -45,7 +46,7 @@ record ScanRestriction(
 
     @Override
     public PlannedQuery restrictScans(PlannedQuery statement, List<List<Object>> rows) {
-        List<ScanFiles> scans = new ArrayList<>(statement.scans());
+        List<BoundScan> scans = new ArrayList<>(statement.scans());
         List<Fragment> fragments = Plans.mapList(
                 statement.plan().fragments(),
                 fragment -> fragment.withRoot(PlanTraversal.rewriteBottomUp(
@@ -58,12 +59,12 @@ record ScanRestriction(
     /** The keys may then show which hidden rows match the reader's conditions. */
     private boolean hasDeferredConditions() {
         return query.scans().stream()
-                .map(ScanFiles::narrowing)
+                .map(BoundScan::narrowing)
                 .anyMatch(narrowing -> narrowing != null && narrowing.hasDeferredConditions());
     }
 
     /** Replaces the files of scan in scans. */
-    private TableScan restrictScan(TableScan scan, List<List<Object>> rows, List<ScanFiles> scans) {
+    private TableScan restrictScan(TableScan scan, List<List<Object>> rows, List<BoundScan> scans) {
         TableScan result = scan;
         for (FilterTarget target : targets) {
             // A column is defined by only one scan of a statement.
@@ -76,15 +77,18 @@ record ScanRestriction(
                     target.scan(),
                     combineConjuncts(
                             Plans.concatenate(splitConjuncts(target.scan().filter()), added)));
-            Set<Long> fileIds = added.contains(Literal.FALSE)
-                    ? Set.of()
-                    : new HashSet<>(
-                            Plans.mapList(state.pruner().listFiles(restricted, Long.MAX_VALUE), ScanFile::fileId));
-            ScanFiles original = scans.get(scan.scanId());
+            LongSet fileIds = new LongOpenHashSet();
+            ScanSet matchingFiles = added.contains(Literal.FALSE)
+                    ? ScanSet.EMPTY
+                    : state.pruner().pruneScan(restricted).getFiles();
+            for (FileCursor file = matchingFiles.openCursor(); file.advance(); ) {
+                fileIds.add(file.getFileId());
+            }
+            BoundScan original = scans.get(scan.scanId());
             scans.set(
                     scan.scanId(),
                     original.narrowFiles(
-                            Plans.filterList(original.files(), file -> fileIds.contains(file.fileId())),
+                            original.files().filterFiles(file -> fileIds.contains(file.getFileId())),
                             target.scan(),
                             hasDeferredConditions() ? List.of() : List.of(combineConjuncts(added))));
 

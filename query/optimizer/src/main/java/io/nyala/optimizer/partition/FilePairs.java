@@ -12,6 +12,8 @@ import io.nyala.metadata.file.JoinedFile.Partner;
 import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.scan.FileSelection;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.JoinedScan;
@@ -81,7 +83,7 @@ public final class FilePairs {
     }
 
     /** If scan reads a rollup of two tables, returns a JoinedFile for each of files that has a partner. Otherwise returns files. */
-    public static List<ScanFile> addPartners(TableScan scan, List<ScanFile> files, PartitionPruner pruner) {
+    public static ScanSet addPartners(TableScan scan, ScanSet files, PartitionPruner pruner) {
         RollupReference rollup = scan.rollup();
         if (rollup == null || rollup.joined() == null) {
             return files;
@@ -104,14 +106,14 @@ public final class FilePairs {
             }
         }
         List<ScanFile> joinedFiles = new ArrayList<>();
-        for (ScanFile file : files) {
+        for (ScanFile file : files.listFiles()) {
             List<DataFile> partners =
                     pairs.listPartners(boundsByFileId.getOrDefault(file.fileId(), ValueBounds.UNKNOWN));
             if (!partners.isEmpty()) {
                 joinedFiles.add(new JoinedFile(file.getDataFile(), Plans.mapList(partners, pairs::createPartner)));
             }
         }
-        return joinedFiles;
+        return ScanSet.ofFiles(joinedFiles);
     }
 
     /** @param bounds those of the first join key in a file of the first table */

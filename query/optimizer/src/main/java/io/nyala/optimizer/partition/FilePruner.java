@@ -8,6 +8,7 @@ import io.nyala.function.bounds.BoundsEvaluator.Outcome;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.bounds.ColumnBounds;
+import io.nyala.optimizer.scan.FileSelection;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.vector.ValueBounds;

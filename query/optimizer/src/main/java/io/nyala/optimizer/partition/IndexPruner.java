@@ -14,6 +14,7 @@ import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.TableIndex;
 import io.nyala.optimizer.TableIndex.Candidates;
+import io.nyala.optimizer.scan.FileSelection;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
 import io.nyala.plan.KeyLookup;

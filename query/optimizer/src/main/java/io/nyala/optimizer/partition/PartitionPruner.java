@@ -15,12 +15,13 @@ import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.bounds.BoundColumns;
 import io.nyala.metadata.bounds.ColumnBounds;
 import io.nyala.metadata.file.Manifest;
-import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.TableStatistics;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlanningContext;
+import io.nyala.optimizer.scan.FileSelection;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.Predicates;
@@ -55,7 +56,8 @@ public final class PartitionPruner {
 
     private record RangesKey(PrunedScan files, Column column) {}
 
-    private record OrderedFile(ScanFile file, @Nullable Object bound) {}
+    private record OrderedFile(
+            Manifest manifest, int fileIndex, @Nullable Object bound) {}
 
     private final PlanningContext context;
     private final VisibleStatistics statistics;
@@ -115,7 +117,7 @@ public final class PartitionPruner {
      * Returns the first files of scan that together hold at least minRowCount rows, or else all. For a TopN they ascend by
      * the bound that comes first in its order; a worker reads its files backward for a descending one.
      */
-    public List<ScanFile> listFiles(TableScan scan, long minRowCount) {
+    public ScanSet selectFiles(TableScan scan, long minRowCount) {
         PrunedScan pruned = pruneScan(scan);
         SortKey key = scan.outputs().stream()
                 .map(preferredOrders::get)
@@ -123,7 +125,7 @@ public final class PartitionPruner {
                 .findFirst()
                 .orElse(null);
         if (key == null || minRowCount != Long.MAX_VALUE || unorderedTableIds.contains((int) scan.tableId())) {
-            return pruned.listFiles(minRowCount);
+            return pruned.getFiles().limitRows(minRowCount);
         }
         ScanBounds scanBounds = createScanBounds(scan);
         List<OrderedFile> files = new ArrayList<>();
@@ -132,12 +134,15 @@ public final class PartitionPruner {
             for (int index = 0; index < selection.fileCount(); index++) {
                 int fileIndex = selection.getFileIndex(index);
                 files.add(new OrderedFile(
-                        selection.manifest().getFile(fileIndex),
+                        selection.manifest(),
+                        fileIndex,
                         TopThreshold.getFirstBound(bounds.getFileBounds(fileIndex), key)));
             }
         }
         files.sort((left, right) -> Values.compareValues(left.bound(), right.bound()));
-        return Plans.mapList(files, OrderedFile::file);
+        ScanSet.Builder ordered = new ScanSet.Builder();
+        files.forEach(file -> ordered.addFile(file.manifest, file.fileIndex));
+        return ordered.build();
     }
 
     /** Returns the ranges of column, for which KeyOrigin.hasRanges must hold, in the files of scan. */
@@ -164,7 +169,7 @@ public final class PartitionPruner {
                 && indexes.findIndex(pruneScan(scan), column, keyCount) != null;
     }
 
-    /** Makes listFiles ignore the order of any TopN for the statement's scans of tableId. */
+    /** Makes selectFiles ignore the order of any TopN for the statement's scans of tableId. */
     public void disableOrdering(int tableId) {
         unorderedTableIds.add(tableId);
     }

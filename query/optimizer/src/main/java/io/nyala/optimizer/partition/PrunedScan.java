@@ -3,16 +3,16 @@ package io.nyala.optimizer.partition;
 import static io.nyala.function.expression.Expressions.splitConjuncts;
 
 import io.nyala.function.expression.Expression;
-import io.nyala.metadata.file.Manifest;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.FileSelection;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.plan.PlanNode.TableScan;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The files of a table that can hold rows of a scan. The totals are exact, and count live rows. */
@@ -22,9 +22,7 @@ public final class PrunedScan {
     private final List<FileSelection> selections;
     private final Set<Expression> satisfiedConjuncts;
     private final PrunedScan partitions;
-    private long rowCount;
-    private long sizeBytes;
-    private int fileCount;
+    private final ScanSet files;
 
     /** @param selections all files that satisfy keyConjuncts */
     PrunedScan(TableMetadata table, List<Expression> keyConjuncts, List<FileSelection> selections) {
@@ -42,7 +40,7 @@ public final class PrunedScan {
         this.selections = selections;
         this.satisfiedConjuncts = satisfiedConjuncts;
         this.partitions = partitions == null ? this : partitions;
-        selections.forEach(this::addTotals);
+        files = ScanSet.ofSelections(selections);
     }
 
     /** @param conjuncts further conditions that every row of remainingSelections satisfies */
@@ -74,28 +72,20 @@ public final class PrunedScan {
         return Plans.filterList(splitConjuncts(scan.filter()), conjunct -> !satisfiedConjuncts.contains(conjunct));
     }
 
+    public ScanSet getFiles() {
+        return files;
+    }
+
     public long getRowCount() {
-        return rowCount;
+        return files.getLiveRowCount();
     }
 
     public long getSizeBytes() {
-        return sizeBytes;
+        return files.getSizeBytes();
     }
 
     public int getFileCount() {
-        return fileCount;
-    }
-
-    /** Returns the sum of ScanFile.countVariableBytes over the first maxFileCount files, without listing them. */
-    public long countVariableBytes(long maxFileCount) {
-        long byteCount = 0;
-        long remainingCount = maxFileCount;
-        for (FileSelection selection : selections) {
-            for (int index = 0; index < selection.fileCount() && remainingCount > 0; index++, remainingCount--) {
-                byteCount += selection.manifest().countVariableBytes(selection.getFileIndex(index));
-            }
-        }
-        return byteCount;
+        return files.getFileCount();
     }
 
     public boolean isExternal() {
@@ -109,54 +99,12 @@ public final class PrunedScan {
     /** Returns the file that holds the live row with rowIndex, which must be less than the row count. */
     public ScanFile findFileOfRow(long rowIndex) {
         long endRowIndex = 0;
-        for (FileSelection selection : selections) {
-            for (int index = 0; index < selection.fileCount(); index++) {
-                endRowIndex += selection.manifest().getLiveRowCount(selection.getFileIndex(index));
-                if (endRowIndex > rowIndex) {
-                    return selection.manifest().getFile(selection.getFileIndex(index));
-                }
+        for (FileCursor file = files.openCursor(); file.advance(); ) {
+            endRowIndex += file.getLiveRowCount();
+            if (endRowIndex > rowIndex) {
+                return file.getFile();
             }
         }
         throw new IndexOutOfBoundsException(rowIndex);
-    }
-
-    /** Returns the first files that together hold at least minRowCount rows, or else all. */
-    List<ScanFile> listFiles(long minRowCount) {
-        List<ScanFile> files = new ArrayList<>();
-        long listedRowCount = 0;
-        for (FileSelection selection : selections) {
-            for (int index = 0; index < selection.fileCount() && listedRowCount < minRowCount; index++) {
-                files.add(selection.manifest().getFile(selection.getFileIndex(index)));
-                listedRowCount += files.getLast().getLiveRowCount();
-            }
-        }
-        return files;
-    }
-
-    public List<ScanFile> listFilesInSets(IntPredicate isSelectedSetId) {
-        List<ScanFile> files = new ArrayList<>();
-        for (FileSelection selection : selections) {
-            Manifest manifest = selection.manifest();
-            for (int index = 0; index < selection.fileCount() && !manifest.isExternal(); index++) {
-                if (isSelectedSetId.test(manifest.getReplicaSetId(selection.getFileIndex(index)))) {
-                    files.add(manifest.getFile(selection.getFileIndex(index)));
-                }
-            }
-        }
-        return files;
-    }
-
-    private void addTotals(FileSelection selection) {
-        Manifest manifest = selection.manifest();
-        fileCount += selection.fileCount();
-        if (selection.isWholeManifest()) {
-            rowCount += manifest.getTotalLiveRowCount();
-            sizeBytes += manifest.getTotalSizeBytes();
-            return;
-        }
-        for (int index = 0; index < selection.fileCount(); index++) {
-            rowCount += manifest.getLiveRowCount(selection.getFileIndex(index));
-            sizeBytes += manifest.getSizeBytes(selection.getFileIndex(index));
-        }
     }
 }

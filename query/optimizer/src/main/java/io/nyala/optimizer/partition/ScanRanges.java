@@ -1,6 +1,7 @@
 package io.nyala.optimizer.partition;
 
 import io.nyala.metadata.bounds.ColumnBounds;
+import io.nyala.optimizer.scan.FileSelection;
 import io.nyala.plan.routing.KeyRange;
 import io.nyala.vector.ValueBounds;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

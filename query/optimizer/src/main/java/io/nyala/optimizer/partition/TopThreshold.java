@@ -9,6 +9,7 @@ import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.expression.Expression.Or;
 import io.nyala.metadata.bounds.ColumnBounds;
 import io.nyala.metadata.file.Manifest;
+import io.nyala.optimizer.scan.FileSelection;
 import io.nyala.plan.SortKey;
 import io.nyala.vector.ValueBounds;
 import io.nyala.vector.Values;

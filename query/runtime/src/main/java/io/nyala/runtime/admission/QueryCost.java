@@ -1,7 +1,6 @@
 package io.nyala.runtime.admission;
 
 import io.nyala.metadata.access.Role;
-import io.nyala.metadata.file.ScanFile;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -170,11 +169,7 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
     }
 
     private static double countRows(PlannedQuery query, PlanNode.TableScan scan) {
-        double rowCount = 0;
-        for (ScanFile file : query.scans().get(scan.scanId()).files()) {
-            rowCount += (double) file.getPhysicalRowCount();
-        }
-        return rowCount * scan.getReadRowShare();
+        return (double) query.scans().get(scan.scanId()).files().getPhysicalRowCount() * scan.getReadRowShare();
     }
 
     private static double estimateExpressionCost(PlannedQuery query, PlanNode node) {

@@ -3,12 +3,11 @@ package io.nyala.runtime.admission;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.column.Column;
-import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.statistics.ColumnStatistics;
 import io.nyala.metadata.statistics.TableStatistics;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.partition.VisibleStatistics;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -37,12 +36,8 @@ public record ScanLimit(ResourceGroup group) {
         if (isSet()) {
             checkBytes(
                     statement.get(),
-                    estimateScannedBytes(
-                            query,
-                            TableMetadata::getStatistics,
-                            files -> files.files().stream()
-                                    .mapToDouble(ScanFile::sizeBytes)
-                                    .sum()),
+                    estimateScannedBytes(query, TableMetadata::getStatistics, files ->
+                            (double) files.files().getSizeBytes()),
                     "would scan an estimated");
         }
     }
@@ -60,7 +55,7 @@ public record ScanLimit(ResourceGroup group) {
             PlannedQuery query,
             Supplier<QueryInfo> statement,
             VisibleStatistics statistics,
-            ToDoubleFunction<ScanFiles> sizeEstimator) {
+            ToDoubleFunction<BoundScan> sizeEstimator) {
         if (statement.get().getBarrierViewCount() > 0
                 && estimateScannedBytes(query, statistics::getStatistics, sizeEstimator)
                         > group.getLimit(GroupOption.MAX_SCANNED_BYTES)) {
@@ -93,11 +88,11 @@ public record ScanLimit(ResourceGroup group) {
     private static long estimateScannedBytes(
             PlannedQuery query,
             Function<TableMetadata, TableStatistics> statisticsFinder,
-            ToDoubleFunction<ScanFiles> sizeEstimator) {
+            ToDoubleFunction<BoundScan> sizeEstimator) {
         return (long) query.plan().fragments().stream()
                 .flatMap(fragment -> PlanTraversal.findNodes(fragment.root(), PlanNode.TableScan.class).stream())
                 .mapToDouble(scan -> {
-                    ScanFiles files = query.scans().get(scan.scanId());
+                    BoundScan files = query.scans().get(scan.scanId());
                     return scan.getReadRowShare()
                             * estimateColumnShare(
                                     files.getPlannedColumns(scan), files.table(), statisticsFinder.apply(files.table()))

@@ -7,14 +7,15 @@ import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.WorkerLifecycle;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
-import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.BoundScan;
+import io.nyala.optimizer.scan.FileCursor;
 import io.nyala.runtime.schedule.CacheHolders;
 import io.nyala.runtime.schedule.ReplicaSets;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +45,12 @@ final class HolderResolver implements ReplicaSets {
     }
 
     @Override
-    public int getSetKey(ScanFile file) {
-        if (file instanceof DataFile data && data.isExternal()) {
+    public int getSetKey(FileCursor file) {
+        if (file.isExternal() && file.getFile() instanceof DataFile data) {
             return CacheHolders.getSetKey(data);
         }
-        Integer splitSetId = splitSetIdsByFileId.isEmpty() ? null : splitSetIdsByFileId.get(file.fileId());
-        return splitSetId == null ? ReplicaSets.getReplicaSetId(file) : ~splitSetId;
+        Integer splitSetId = splitSetIdsByFileId.isEmpty() ? null : splitSetIdsByFileId.get(file.getFileId());
+        return splitSetId == null ? file.getReplicaSetId() : ~splitSetId;
     }
 
     @Override
@@ -59,13 +60,14 @@ final class HolderResolver implements ReplicaSets {
             cacheHolders = holders;
             return holders.listHolders(setKey);
         }
-        return setKey < 0
-                ? latest.getReplicaSet(~setKey).workerNames()
-                : (isLost(setKey) ? latest : snapshot).getReplicaSet(setKey).workerNames();
+        if (setKey < 0) {
+            return latest.getReplicaSet(~setKey).workerNames();
+        }
+        ReplicaSet set = snapshot.getReplicaSet(setKey);
+        return (isLost(set) ? latest.getReplicaSet(setKey) : set).workerNames();
     }
 
-    private boolean isLost(int setId) {
-        ReplicaSet set = snapshot.getReplicaSet(setId);
+    private boolean isLost(ReplicaSet set) {
         for (String name : set.workerNames()) {
             WorkerInfo worker = view.findWorker(name);
             if (worker != null
@@ -77,16 +79,20 @@ final class HolderResolver implements ReplicaSets {
         // The sets of uncommitted and temporary files have ids that latest lacks, or uses for others.
         return set != ReplicaSet.NONE
                 && set.modifiedVersion() <= snapshot.getVersion()
-                && setId < latest.getReplicaSets().size();
+                && set.id() < latest.getReplicaSets().size();
     }
 
     private void findSplitFiles(QueryRequest request) {
         Map<Integer, Boolean> lossBySetId = new HashMap<>();
-        Set<Long> fileIds = request.query().scans().stream()
-                .flatMap(scan -> scan.files().stream())
-                .filter(file -> lossBySetId.computeIfAbsent(ReplicaSets.getReplicaSetId(file), this::isLost))
-                .map(ScanFile::fileId)
-                .collect(Collectors.toSet());
+        LongSet fileIds = new LongOpenHashSet();
+        for (BoundScan scan : request.query().scans()) {
+            for (FileCursor file = scan.files().openCursor(); file.advance(); ) {
+                if (lossBySetId.computeIfAbsent(
+                        file.getReplicaSetId(), setId -> isLost(snapshot.getReplicaSet(setId)))) {
+                    fileIds.add(file.getFileId());
+                }
+            }
+        }
         if (fileIds.isEmpty()) {
             return;
         }

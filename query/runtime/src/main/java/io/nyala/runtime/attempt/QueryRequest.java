@@ -3,18 +3,17 @@ package io.nyala.runtime.attempt;
 import io.nyala.function.EvaluationContext;
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.MetadataSnapshot;
-import io.nyala.metadata.file.DataFile;
-import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.runtime.cache.CachedAggregates;
 import io.nyala.worker.RowLimitCodec;
 import io.nyala.worker.proto.ResourceRequest;
-import java.util.List;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -22,14 +21,14 @@ import java.util.function.Supplier;
  * A planned statement with the snapshot that it was planned on, which all its attempts share.
  *
  * @param latestSnapshot returns the worker's current metadata, which knows where repair has moved the files
- * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
+ * @param replicaConfirmations as ReplicaStatus.getConfirmations
  * @param writeOpener returns a new write id for each attempt of a write
  */
 public record QueryRequest(
         PlannedQuery query,
         MetadataSnapshot snapshot,
         Supplier<MetadataSnapshot> latestSnapshot,
-        BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
+        Function<WorkerInfo, LongPredicate> replicaConfirmations,
         EvaluationContext context,
         RunOptions options,
         LongSupplier writeOpener,
@@ -40,7 +39,7 @@ public record QueryRequest(
             PlannedQuery query,
             MetadataSnapshot snapshot,
             Supplier<MetadataSnapshot> latestSnapshot,
-            BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
+            Function<WorkerInfo, LongPredicate> replicaConfirmations,
             EvaluationContext context,
             RunOptions options,
             LongSupplier writeOpener) {
@@ -83,8 +82,8 @@ public record QueryRequest(
     }
 
     /** Returns the units that the scheduler assigns for scanId. Aggregate states are cached only for whole files. */
-    List<ScanFile> listScheduledFiles(int scanId) {
-        ScanFiles scan = query.scans().get(scanId);
+    ScanSet getScheduledFiles(int scanId) {
+        BoundScan scan = query.scans().get(scanId);
         return cachedAggregates.keys().containsKey(scanId) ? scan.files() : scan.divideFiles();
     }
 

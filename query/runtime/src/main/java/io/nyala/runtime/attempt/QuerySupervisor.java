@@ -99,7 +99,7 @@ public final class QuerySupervisor implements AutoCloseable {
     public Schedule createSchedule() {
         return FragmentScheduler.createSchedule(
                 request.query().plan(),
-                request::listScheduledFiles,
+                request::getScheduledFiles,
                 runtime.createSchedulingInput(request, exclusions, environment.random()));
     }
 

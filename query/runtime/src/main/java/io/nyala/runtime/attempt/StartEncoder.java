@@ -7,6 +7,8 @@ import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
 import io.nyala.plan.PlanNode;
@@ -78,7 +80,7 @@ final class StartEncoder {
             FileTally tally = FileTally.EMPTY;
             for (TableScan scan : scans) {
                 if (!scan.isReplicated()) {
-                    tally = addFiles(tally, scan, request.listScheduledFiles(scan.scanId()));
+                    tally = addFiles(tally, scan, request.getScheduledFiles(scan.scanId()));
                 }
             }
             fileTallies.add(tally);
@@ -98,7 +100,7 @@ final class StartEncoder {
     FileTally getTally(int fragmentId, Participant node) {
         FileTally tally = FileTally.EMPTY;
         for (TableScan scan : scansByFragmentId.get(fragmentId)) {
-            tally = addFiles(tally, scan, node.getFilesByScanId().getOrDefault(scan.scanId(), List.of()));
+            tally = addFiles(tally, scan, node.getFilesByScanId().getOrDefault(scan.scanId(), ScanSet.EMPTY));
         }
         return tally;
     }
@@ -109,7 +111,7 @@ final class StartEncoder {
         local.getFilesByScanId()
                 .forEach((scanId, files) -> splits.put(
                         scanId,
-                        files.stream()
+                        files.listFiles().stream()
                                 .map(file -> new ScanSplit(file, getMapping(scanId, file), local.getSourceNames(file))
                                         .withVectorHolders(this::listHolders))
                                 .toList()));
@@ -178,12 +180,12 @@ final class StartEncoder {
         return !routeEncoders.isEmpty() || !relayGroupsByFragmentId.isEmpty();
     }
 
-    private static FileTally addFiles(FileTally tally, TableScan scan, List<ScanFile> files) {
-        FileTally sum = tally;
-        for (ScanFile file : files) {
-            sum = sum.add(FileTally.of(scan.scanId(), file));
+    private static FileTally addFiles(FileTally tally, TableScan scan, ScanSet files) {
+        long digest = 0;
+        for (FileCursor file = files.openCursor(); file.advance(); ) {
+            digest += FileTally.computeDigest(scan.scanId(), file.getFileId(), file.getFirstRow());
         }
-        return sum;
+        return tally.add(new FileTally(files.getFileCount(), digest));
     }
 
     private ByteBuf encodeStart(StartRequest.Builder nodePart, Participant participant) {
@@ -193,7 +195,8 @@ final class StartEncoder {
         if (hasRoutes()) {
             nodePart.setRoutes(encodeRoutes(nodePart.getNodeIndex()));
         }
-        participant.getFilesByScanId().forEach((scanId, files) -> {
+        participant.getFilesByScanId().forEach((scanId, assignedFiles) -> {
+            List<ScanFile> files = assignedFiles.listFiles();
             ScanSpec.Builder scan = createScanSpec(scanId, files);
             if (participant.readsRemoteFiles()) {
                 files.forEach(file -> scan.addReplicasBuilder().addAllWorkerNames(participant.getSourceNames(file)));

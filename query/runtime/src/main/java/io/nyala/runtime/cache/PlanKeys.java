@@ -3,8 +3,8 @@ package io.nyala.runtime.cache;
 import com.google.protobuf.ByteString;
 import io.nyala.execution.cache.AggregateCache;
 import io.nyala.execution.cache.CacheKeyBuilder;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanCodec;
@@ -101,10 +101,11 @@ final class PlanKeys {
             key.addValue(inputKey.get());
         }
         for (TableScan scan : PlanTraversal.findNodes(root, TableScan.class)) {
-            ScanFiles files = query.scans().get(scan.scanId());
-            key.addValue(scan == factScan ? -1L : files.files().size());
+            BoundScan files = query.scans().get(scan.scanId());
+            key.addValue(scan == factScan ? -1L : files.files().getFileCount());
             if (scan != factScan) {
                 files.files()
+                        .listFiles()
                         .forEach(file ->
                                 key.addFile(scan, file, files.table().getColumnMapping(file.columnMappingId())));
             }

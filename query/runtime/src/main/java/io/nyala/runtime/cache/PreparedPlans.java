@@ -8,11 +8,11 @@ import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.optimizer.planner.QueryPlanner;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
@@ -83,10 +83,7 @@ public final class PreparedPlans {
         PlannedQuery storedPlan = plans.getIfPresent(key);
         if (storedPlan != null) {
             reuseCount.increment();
-            storedPlan
-                    .scans()
-                    .forEach(scan ->
-                            ScanFiles.reserveMemory(context, scan.files().size(), scan.countVariableBytes()));
+            storedPlan.scans().forEach(scan -> BoundScan.reserveMemory(context, scan.files()));
             return storedPlan;
         }
         PlannedQuery plan = QueryPlanner.planQuery(root, resultColumns, context);
@@ -104,18 +101,20 @@ public final class PreparedPlans {
     }
 
     private static int estimateEntryBytes(Key key, PlannedQuery plan) {
-        long objectCount =
-                plan.scans().stream().mapToLong(scan -> scan.files().size()).sum()
-                        + key.tables.stream()
-                                .mapToLong(table -> table.getManifests().size()
-                                        + (long) table.getColumns().size())
-                                .sum();
+        long objectCount = plan.scans().stream()
+                        .mapToLong(scan -> scan.files().getFileCount())
+                        .sum()
+                + key.tables.stream()
+                        .mapToLong(table -> table.getManifests().size()
+                                + (long) table.getColumns().size())
+                        .sum();
         long treeBytes = estimateTreeBytes(key.root)
                 + plan.plan().fragments().stream()
                         .mapToLong(fragment -> estimateTreeBytes(fragment.root()))
                         .sum();
-        long variableBytes =
-                plan.scans().stream().mapToLong(ScanFiles::countVariableBytes).sum();
+        long variableBytes = plan.scans().stream()
+                .mapToLong(scan -> scan.files().countVariableBytes())
+                .sum();
         return Math.clamp(BYTES_PER_OBJECT * objectCount + treeBytes + variableBytes, 0, Integer.MAX_VALUE);
     }
 

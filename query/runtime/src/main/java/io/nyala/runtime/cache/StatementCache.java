@@ -45,7 +45,7 @@ public final class StatementCache {
             FileAffinity affinity = affinitiesByKey.computeIfAbsent(
                     aggregateKey.concat(AFFINITY_SUFFIX),
                     key -> Objects.requireNonNullElseGet(cache.findEntry(key, FileAffinity.class), FileAffinity::new));
-            affinity.limitSize(query.scans().get(scanId).files().size());
+            affinity.limitSize(query.scans().get(scanId).files().getFileCount());
             affinities.put(scanId, affinity);
         });
         return new CachedAggregates(aggregateKeys, affinities);

@@ -1,9 +1,8 @@
 package io.nyala.runtime.schedule;
 
 import io.nyala.common.NyalaException;
-import io.nyala.metadata.file.FilePart;
-import io.nyala.metadata.file.JoinedFile;
-import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.tree.PlanProperties;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
@@ -28,7 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
 
 /** Places the fragments of one attempt on workers. It does no I/O. */
 public final class FragmentScheduler {
@@ -47,14 +45,14 @@ public final class FragmentScheduler {
     private static final double SKEWED_ROW_NANOS = 80;
 
     private final List<Fragment> fragments;
-    private final IntFunction<List<ScanFile>> scanFiles;
+    private final IntFunction<ScanSet> scanFiles;
     private final SchedulingInput input;
     private final int fileCount;
     private final ReplicaChooser chooser;
     private final Map<Integer, List<ReplicatedFile>> replicatedFiles = new HashMap<>();
     private final Map<Integer, Map<Participant, Double>> workByFragmentId = new HashMap<>();
 
-    private FragmentScheduler(DistributedPlan plan, IntFunction<List<ScanFile>> scanFiles, SchedulingInput input) {
+    private FragmentScheduler(DistributedPlan plan, IntFunction<ScanSet> scanFiles, SchedulingInput input) {
         this.fragments = plan.fragments();
         this.scanFiles = scanFiles;
         this.input = input;
@@ -74,8 +72,7 @@ public final class FragmentScheduler {
      *
      * @param scanFiles the pruned files of a scan id
      */
-    public static Schedule createSchedule(
-            DistributedPlan plan, IntFunction<List<ScanFile>> scanFiles, SchedulingInput input) {
+    public static Schedule createSchedule(DistributedPlan plan, IntFunction<ScanSet> scanFiles, SchedulingInput input) {
         return new FragmentScheduler(plan, scanFiles, input).placeFragments();
     }
 
@@ -86,8 +83,8 @@ public final class FragmentScheduler {
     public static List<Participant> placeBackups(
             DistributedPlan plan, Schedule schedule, Participant lateNode, SchedulingInput input) {
         input.exclusions().excludeWorker(lateNode.worker);
-        FragmentScheduler scheduler =
-                new FragmentScheduler(plan, scanId -> lateNode.filesByScanId.getOrDefault(scanId, List.of()), input);
+        FragmentScheduler scheduler = new FragmentScheduler(
+                plan, scanId -> lateNode.filesByScanId.getOrDefault(scanId, ScanSet.EMPTY), input);
         Set<Participant> members = new LinkedHashSet<>();
         try {
             for (int fragmentId : lateNode.fragmentIds) {
@@ -192,37 +189,42 @@ public final class FragmentScheduler {
         Map<Participant, Double> nodes = new LinkedHashMap<>();
         workByFragmentId.put(fragment.id(), nodes);
         for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
-            List<ScanFile> files = scanFiles.apply(scan.scanId());
+            ScanSet files = scanFiles.apply(scan.scanId());
             if (scan.isReplicated()) {
-                replicatedFiles.put(
-                        scan.scanId(),
-                        files.stream()
-                                .map(file -> new ReplicatedFile(file, chooser.rankReplicas(scan.tableName(), file)))
-                                .toList());
+                List<ReplicatedFile> entries = new ArrayList<>();
+                for (FileCursor file = files.openCursor(); file.advance(); ) {
+                    entries.add(new ReplicatedFile(file.getFile(), chooser.rankReplicas(scan.tableName(), file)));
+                }
+                replicatedFiles.put(scan.scanId(), entries);
                 continue;
             }
-            double skewNanos =
-                    isLargeCluster() && files.size() <= MAX_SKEWED_SCAN_FILE_COUNT ? estimateSkewNanos(scan) : 0;
+            double skewNanos = isLargeCluster() && files.getFileCount() <= MAX_SKEWED_SCAN_FILE_COUNT
+                    ? estimateSkewNanos(scan)
+                    : 0;
             // A later attempt reads only replicas, so that a failed or slow transfer does not recur.
-            boolean mayCopy = (files.size() <= MAX_HOT_SCAN_FILE_COUNT || skewNanos > 0)
+            boolean mayCopy = (files.getFileCount() <= MAX_HOT_SCAN_FILE_COUNT || skewNanos > 0)
                     && isLargeCluster()
                     && scan.rollup() == null
                     && input.exclusions().isEmpty();
-            double routedRowNanos = estimateRoutedRowNanos(scan, files);
             FileAffinity affinity = input.affinitiesByScanId().get(scan.scanId());
-            ToDoubleFunction<ScanFile> workEstimator =
-                    file -> (ScanCost.estimateFileNanos(scan, file.getPhysicalRowCount())
-                                    + routedRowNanos * (double) file.getLiveRowCount())
-                            / input.processorCount();
-            double scanWorkNanos = files.stream().mapToDouble(workEstimator).sum();
+            // The time of a file is linear in its rows.
+            double fileNanos = ScanCost.estimateFileNanos(scan, 0) / input.processorCount();
+            double rowNanos = ScanCost.estimateRowNanos(scan) / input.processorCount();
+            double routedRowNanos = estimateRoutedRowNanos(scan, files) / input.processorCount();
+            double scanWorkNanos = fileNanos * files.getFileCount()
+                    + rowNanos * (double) files.getPhysicalRowCount()
+                    + routedRowNanos * (double) files.getLiveRowCount();
             chooser.expectWork(scanWorkNanos);
-            if (!isLargeCluster() && files.stream().anyMatch(FilePart.class::isInstance)) {
+            if (!isLargeCluster() && files.hasFileParts()) {
                 chooser.expectParts(scanWorkNanos, estimateWorkFactor(fragment));
             }
-            for (ScanFile file : files) {
-                double workNanos = workEstimator.applyAsDouble(file);
+            List<Participant> readers = new ArrayList<>();
+            for (FileCursor file = files.openCursor(); file.advance(); ) {
+                double workNanos = fileNanos
+                        + rowNanos * (double) file.getPhysicalRowCount()
+                        + (routedRowNanos == 0 ? 0 : routedRowNanos * (double) file.getLiveRowCount());
                 Participant node =
-                        affinity == null || file instanceof JoinedFile ? null : chooser.findStateHolder(file, affinity);
+                        affinity == null || file.isJoinedFile() ? null : chooser.findStateHolder(file, affinity);
                 if (node == null) {
                     node = chooser.chooseReplica(scan.tableName(), file, workNanos, mayCopy, skewNanos);
                 } else {
@@ -232,10 +234,20 @@ public final class FragmentScheduler {
                 if (affinity != null) {
                     affinity.recordAssignment(file.getContentId(), node.worker.name());
                 }
-                node.filesByScanId
-                        .computeIfAbsent(scan.scanId(), _ -> new ArrayList<>())
-                        .add(file);
-                nodes.merge(node, workNanos, Double::sum);
+                if (node.assignedFiles == null) {
+                    node.assignedFiles = new ScanSet.Builder();
+                    node.assignedNanos = 0;
+                    readers.add(node);
+                }
+                node.assignedFiles.addFile(file);
+                node.assignedNanos += workNanos;
+            }
+            for (Participant node : readers) {
+                node.filesByScanId.put(
+                        scan.scanId(),
+                        Objects.requireNonNull(node.assignedFiles).build());
+                node.assignedFiles = null;
+                nodes.merge(node, node.assignedNanos, Double::sum);
             }
         }
         return nodes.isEmpty() ? List.of(chooser.getParticipants().getFirst()) : List.copyOf(nodes.keySet());
@@ -250,16 +262,9 @@ public final class FragmentScheduler {
     }
 
     /** Returns the time per row of files that their nodes spend on the rows that are routed to them. */
-    private double estimateRoutedRowNanos(TableScan scan, List<ScanFile> files) {
+    private double estimateRoutedRowNanos(TableScan scan, ScanSet files) {
         double routedRowCount = sumRoutedRows(scan, _ -> true);
-        return routedRowCount == 0
-                ? 0
-                : ROUTED_ROW_NANOS
-                        * routedRowCount
-                        / (double) (1
-                                + files.stream()
-                                        .mapToLong(ScanFile::getLiveRowCount)
-                                        .sum());
+        return routedRowCount == 0 ? 0 : ROUTED_ROW_NANOS * routedRowCount / (double) (1 + files.getLiveRowCount());
     }
 
     /** Returns the time of the rows routed to scan that may all have the keys of one file, as a fact table's may. */
@@ -283,7 +288,7 @@ public final class FragmentScheduler {
         for (Fragment fragment : fragments) {
             for (TableScan scan : PlanTraversal.findNodes(fragment.root(), TableScan.class)) {
                 count +=
-                        scan.isReplicated() ? 0 : scanFiles.apply(scan.scanId()).size();
+                        scan.isReplicated() ? 0 : scanFiles.apply(scan.scanId()).getFileCount();
             }
         }
         return count;

@@ -2,10 +2,13 @@ package io.nyala.runtime.schedule;
 
 import io.nyala.health.WorkerInfo;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.scan.ScanSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's share of an attempt. The scheduler fills it in; afterwards it is read only. Work is elapsed time on all the
@@ -15,7 +18,7 @@ public final class Participant {
     final WorkerInfo worker;
     final int processorCount;
     final List<Integer> fragmentIds = new ArrayList<>(2);
-    final Map<Integer, List<ScanFile>> filesByScanId = new HashMap<>(4);
+    final Map<Integer, ScanSet> filesByScanId = new HashMap<>(4);
     /** For the files that this worker scans without holding a replica, the workers that supply them. */
     final Map<Long, List<String>> sourceNamesByFileId = new HashMap<>(0);
     /** The estimated time that it spends on the rows of shuffles, and so lacks for scans. */
@@ -31,9 +34,17 @@ public final class Participant {
     /** The cost of adding this worker to the attempt; 0 once it is added. */
     double openingNanos;
 
+    /** Whether this worker has confirmed its replica of a content id. */
+    final LongPredicate confirmations;
+    /** Its files of the scan that is being assigned, or null if it has none yet. */
+    ScanSet.@Nullable Builder assignedFiles;
+    /** The part of workNanos for assignedFiles. */
+    double assignedNanos;
+
     boolean isUsed;
 
-    Participant(WorkerInfo worker, int processorCount) {
+    Participant(WorkerInfo worker, int processorCount, LongPredicate confirmations) {
+        this.confirmations = confirmations;
         this.worker = worker;
         this.processorCount = processorCount;
     }
@@ -47,7 +58,7 @@ public final class Participant {
     }
 
     /** Returns the files that this worker reads for each scan that is not replicated. */
-    public Map<Integer, List<ScanFile>> getFilesByScanId() {
+    public Map<Integer, ScanSet> getFilesByScanId() {
         return filesByScanId;
     }
 

@@ -3,13 +3,13 @@ package io.nyala.runtime.schedule;
 import io.nyala.common.NyalaException;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
-import io.nyala.metadata.file.JoinedFile;
-import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.state.RestoredState;
+import io.nyala.optimizer.scan.FileCursor;
 import io.nyala.runtime.cache.FileAffinity;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +68,7 @@ final class ReplicaChooser {
 
     private final SchedulingInput input;
     private final Map<String, Participant> candidatesByName = new HashMap<>();
-    private final Map<Integer, List<Participant>> candidatesByReplicaSetId = new HashMap<>();
+    private final Int2ObjectMap<List<Participant>> candidatesBySetKey = new Int2ObjectOpenHashMap<>();
     private final List<Participant> participants = new ArrayList<>();
     private final double occupyingWorkNanos;
     private final boolean isLargeCluster;
@@ -145,12 +145,15 @@ final class ReplicaChooser {
      * @param mayCopy whether a hot file may be scanned from the cache of a worker that has no replica
      * @param skewNanos the further work of file if all the rows that are routed to its scan have its keys
      */
-    Participant chooseReplica(String tableName, ScanFile file, double workNanos, boolean mayCopy, double skewNanos) {
+    Participant chooseReplica(String tableName, FileCursor file, double workNanos, boolean mayCopy, double skewNanos) {
         Participant best = null;
         double bestCost = Double.POSITIVE_INFINITY;
-        for (Participant candidate : getReplicaCandidates(file)) {
+        List<Participant> candidates = getReplicaCandidates(file);
+        long contentId = file.getContentId();
+        for (int index = 0; index < candidates.size(); index++) {
+            Participant candidate = candidates.get(index);
             double cost = estimateFinish(candidate, workNanos);
-            cost *= cost < bestCost ? getReplicaPenalty(candidate, file) : 1;
+            cost *= cost < bestCost ? getReplicaPenalty(candidate, file, contentId) : 1;
             if (cost < bestCost) {
                 best = candidate;
                 bestCost = cost;
@@ -160,28 +163,31 @@ final class ReplicaChooser {
             throw createUnavailableError(tableName, file);
         }
         if (file.isExternal()) {
-            Participant holder = CacheHolders.chooseHolder(getReplicaCandidates(file), workNanos, evenShareNanos);
+            Participant holder = CacheHolders.chooseHolder(candidates, workNanos, evenShareNanos);
             addWork(holder, workNanos);
             return holder;
         }
-        if (file instanceof JoinedFile) {
+        if (file.isJoinedFile()) {
             // An automatic rollup has entries only on the replicas that queries choose, and one missing entry ends the
             // attempt.
             Participant holder = Objects.requireNonNullElse(
-                    findFastHolder(file, findPreferredReplica(file).worker.name()), best);
+                    findFastHolder(
+                            file,
+                            findPreferredReplica(candidates, contentId).worker.name()),
+                    best);
             addWork(holder, workNanos);
             return holder;
         }
-        Participant preferred = isWide ? findPreferredReplica(file) : null;
+        Participant preferred = isWide ? findPreferredReplica(candidates, contentId) : null;
         if (preferred != null
                 && isWithinEvenShare(preferred, best, workNanos)
-                && getReplicaPenalty(preferred, file) == 1) {
+                && getReplicaPenalty(preferred, file, contentId) == 1) {
             addWork(preferred, workNanos);
             return preferred;
         }
         Participant cachingWorker = mayCopy ? findCachingWorker(file, workNanos, skewNanos, best, bestCost) : null;
         if (cachingWorker != null) {
-            cachingWorker.sourceNamesByFileId.put(file.fileId(), rankReplicas(tableName, file));
+            cachingWorker.sourceNamesByFileId.put(file.getFileId(), rankReplicas(tableName, file));
             best = cachingWorker;
         }
         addWork(best, workNanos);
@@ -190,20 +196,22 @@ final class ReplicaChooser {
 
     /** Returns the replica that has cached aggregate states of file, unless another replica is much faster. */
     @Nullable
-    Participant findStateHolder(ScanFile file, FileAffinity affinity) {
+    Participant findStateHolder(FileCursor file, FileAffinity affinity) {
         String holderName = affinity.findWorkerName(file.getContentId());
         return holderName == null ? null : findFastHolder(file, holderName);
     }
 
     /** Returns the replica of file with holderName, unless another replica is much faster. */
-    private @Nullable Participant findFastHolder(ScanFile file, String holderName) {
+    private @Nullable Participant findFastHolder(FileCursor file, String holderName) {
         Participant holder = null;
         double minSlowdown = Double.POSITIVE_INFINITY;
         for (Participant candidate : getReplicaCandidates(file)) {
             minSlowdown = Math.min(minSlowdown, candidate.slowdown);
             holder = candidate.worker.name().equals(holderName) ? candidate : holder;
         }
-        return holder != null && holder.slowdown * getReplicaPenalty(holder, file) <= MAX_HOLDER_SLOWDOWN * minSlowdown
+        return holder != null
+                        && holder.slowdown * getReplicaPenalty(holder, file, file.getContentId())
+                                <= MAX_HOLDER_SLOWDOWN * minSlowdown
                 ? holder
                 : null;
     }
@@ -215,7 +223,7 @@ final class ReplicaChooser {
     }
 
     /** Returns the workers that may supply a copy of file, best first. */
-    List<String> rankReplicas(String tableName, ScanFile file) {
+    List<String> rankReplicas(String tableName, FileCursor file) {
         if (file.isExternal()) {
             return List.of();
         }
@@ -223,7 +231,7 @@ final class ReplicaChooser {
                 .filter(candidate ->
                         !input.exclusions().isReplicaExcluded(candidate.worker.name(), file.getContentId()))
                 .sorted(Comparator.comparingDouble(
-                        candidate -> candidate.slowdown * getReplicaPenalty(candidate, file)))
+                        candidate -> candidate.slowdown * getReplicaPenalty(candidate, file, file.getContentId())))
                 .map(candidate -> candidate.worker.name())
                 .toList();
         if (names.isEmpty()) {
@@ -298,9 +306,9 @@ final class ReplicaChooser {
      * replica. The candidates follow from the file id, so all coordinators use the same few copies.
      */
     private @Nullable Participant findCachingWorker(
-            ScanFile file, double workNanos, double skewNanos, Participant replica, double replicaCost) {
+            FileCursor file, double workNanos, double skewNanos, Participant replica, double replicaCost) {
         if ((workNanos + skewNanos) * input.processorCount() < MIN_CACHED_CPU_NANOS
-                || file.sizeBytes() > MAX_CACHED_FILE_BYTES) {
+                || file.getSizeBytes() > MAX_CACHED_FILE_BYTES) {
             return null;
         }
         List<WorkerInfo> workers = input.view().getWorkers();
@@ -339,11 +347,17 @@ final class ReplicaChooser {
     }
 
     /** A rendezvous hash, so that all coordinators use the page cache of the same replica. */
-    private Participant findPreferredReplica(ScanFile file) {
-        return Collections.max(
-                getReplicaCandidates(file),
-                Comparator.comparingLong(candidate -> HashCommon.murmurHash3(HashCommon.mix(file.getContentId())
-                        + candidate.worker.name().hashCode())));
+    private static Participant findPreferredReplica(List<Participant> candidates, long contentId) {
+        long fileHash = HashCommon.mix(contentId);
+        int bestIndex = 0;
+        long bestRank = Long.MIN_VALUE;
+        for (int index = 0; index < candidates.size(); index++) {
+            long rank = HashCommon.murmurHash3(
+                    fileHash + candidates.get(index).worker.name().hashCode());
+            bestIndex = rank > bestRank ? index : bestIndex;
+            bestRank = Math.max(rank, bestRank);
+        }
+        return candidates.get(bestIndex);
     }
 
     /** A weighted draw. Taking the least loaded workers would send every coordinator's shuffles to the same ones. */
@@ -353,9 +367,11 @@ final class ReplicaChooser {
                 * input.random().nextExponential();
     }
 
-    private List<Participant> getReplicaCandidates(ScanFile file) {
-        return candidatesByReplicaSetId.computeIfAbsent(input.replicaSets().getSetKey(file), setKey -> {
-            List<Participant> candidates = new ArrayList<>(3);
+    private List<Participant> getReplicaCandidates(FileCursor file) {
+        int setKey = input.replicaSets().getSetKey(file);
+        List<Participant> candidates = candidatesBySetKey.get(setKey);
+        if (candidates == null) {
+            candidates = new ArrayList<>(3);
             for (String workerName : input.replicaSets().listHolders(setKey)) {
                 WorkerInfo worker = input.view().findWorker(workerName);
                 if (worker != null
@@ -364,13 +380,15 @@ final class ReplicaChooser {
                     candidates.add(getCandidate(worker));
                 }
             }
-            return candidates;
-        });
+            candidatesBySetKey.put(setKey, candidates);
+        }
+        return candidates;
     }
 
     private Participant getCandidate(WorkerInfo worker) {
         return candidatesByName.computeIfAbsent(worker.name(), name -> {
-            Participant candidate = new Participant(worker, input.processorCount());
+            Participant candidate = new Participant(
+                    worker, input.processorCount(), input.replicaConfirmations().apply(worker));
             candidate.openingNanos = openingNanos + input.history().latencies().getLatencyNanos(name);
             candidate.loadSlowdown = estimateLoadSlowdown(worker);
             candidate.slowdown = candidate.loadSlowdown
@@ -393,11 +411,12 @@ final class ReplicaChooser {
                         : Math.exp(noiseDeviation * input.random().nextGaussian()));
     }
 
-    private double getReplicaPenalty(Participant candidate, ScanFile file) {
-        if (input.exclusions().isReplicaExcluded(candidate.worker.name(), file.getContentId())) {
+    /** @param contentId that of file, which takes longer to read than the rest of this test */
+    private double getReplicaPenalty(Participant candidate, FileCursor file, long contentId) {
+        if (input.exclusions().isReplicaExcluded(candidate.worker.name(), contentId)) {
             return Double.POSITIVE_INFINITY;
         }
-        return input.replicaConfirmations().test(candidate.worker, file.getDataFile()) ? 1 : UNCONFIRMED_PENALTY;
+        return candidate.confirmations.test(contentId) || file.isExternal() ? 1 : UNCONFIRMED_PENALTY;
     }
 
     private double getPenalty(WorkerInfo worker) {
@@ -416,7 +435,7 @@ final class ReplicaChooser {
         }
     }
 
-    private NyalaException createUnavailableError(String tableName, ScanFile file) {
+    private NyalaException createUnavailableError(String tableName, FileCursor file) {
         List<String> workerNames = input.replicaSets().listFileHolders(file).stream()
                 .filter(name -> !name.equals(RestoredState.BACKUP_MEMBER_NAME))
                 .toList();
@@ -424,6 +443,6 @@ final class ReplicaChooser {
                 && workerNames.stream()
                         .allMatch(name -> input.exclusions().isReplicaDamaged(name, file.getContentId()));
         return ReplicaSets.createUnavailableError(
-                tableName, file, input.replicaSets().listFileHolders(file), isLost);
+                tableName, file.getFile(), input.replicaSets().listFileHolders(file), isLost);
     }
 }

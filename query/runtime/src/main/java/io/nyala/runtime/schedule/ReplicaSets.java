@@ -3,6 +3,7 @@ package io.nyala.runtime.schedule;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.scan.FileCursor;
 import java.util.List;
 
 /** Where the files of a query are stored. */
@@ -12,13 +13,8 @@ public interface ReplicaSets {
     List<String> listHolders(int setKey);
 
     /** Returns a key that files share only if they have the same holders. */
-    default int getSetKey(ScanFile file) {
-        return getReplicaSetId(file);
-    }
-
-    /** Returns the id of the replica set that stores the bytes of file in the query's snapshot. */
-    static int getReplicaSetId(ScanFile file) {
-        return file.getDataFile().replicaSetId();
+    default int getSetKey(FileCursor file) {
+        return file.getReplicaSetId();
     }
 
     /** @param isLost whether every replica is missing or corrupt, and not merely unreachable */
@@ -30,7 +26,7 @@ public interface ReplicaSets {
                         .formatted(file.getContentId(), tableName, String.join(", ", workerNames)));
     }
 
-    default List<String> listFileHolders(ScanFile file) {
+    default List<String> listFileHolders(FileCursor file) {
         return listHolders(getSetKey(file));
     }
 }

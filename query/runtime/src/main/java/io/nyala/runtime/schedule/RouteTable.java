@@ -1,6 +1,7 @@
 package io.nyala.runtime.schedule;
 
-import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.plan.routing.BoundsRouting;
 import io.nyala.plan.routing.BoundsRouting.FileRanges;
 import io.nyala.plan.routing.KeyRange;
@@ -103,8 +104,11 @@ public final class RouteTable {
 
     private static List<KeyRange> mergeFileRanges(FileRanges files, Participant node) {
         List<KeyRange> ranges = new ArrayList<>();
-        for (ScanFile file : node.filesByScanId.getOrDefault(files.scanId(), List.of())) {
-            KeyRange range = files.rangesByFileId().get(file.fileId());
+        for (FileCursor file = node.filesByScanId
+                        .getOrDefault(files.scanId(), ScanSet.EMPTY)
+                        .openCursor();
+                file.advance(); ) {
+            KeyRange range = files.rangesByFileId().get(file.getFileId());
             if (range != null) {
                 ranges.add(range);
             }

@@ -2,16 +2,16 @@ package io.nyala.runtime.schedule;
 
 import io.nyala.health.MembershipView;
 import io.nyala.health.WorkerInfo;
-import io.nyala.metadata.file.DataFile;
 import io.nyala.runtime.cache.FileAffinity;
 import java.util.Map;
-import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /**
  * Everything but the plan that decides where an attempt runs.
  *
- * @param replicaConfirmations whether a worker has confirmed its replica of a file since it started
+ * @param replicaConfirmations as ReplicaStatus.getConfirmations
  * @param processorCount the processors of a worker; workers are assumed to be alike
  * @param nodeOpeningNanos the scan time that a worker must save to be worth a start message
  */
@@ -19,7 +19,7 @@ public record SchedulingInput(
         MembershipView view,
         WorkerInfo localWorker,
         ReplicaSets replicaSets,
-        BiPredicate<WorkerInfo, DataFile> replicaConfirmations,
+        Function<WorkerInfo, LongPredicate> replicaConfirmations,
         Exclusions exclusions,
         SchedulingHistory history,
         int processorCount,

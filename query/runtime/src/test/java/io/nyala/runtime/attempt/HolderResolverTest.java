@@ -19,8 +19,9 @@ import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.metadata.state.MetadataEditor;
 import io.nyala.metadata.state.MetadataState;
 import io.nyala.metadata.statistics.WriteStatistics;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
+import io.nyala.optimizer.scan.FileCursor;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.vector.type.DataType;
 import java.time.ZoneOffset;
@@ -62,14 +63,16 @@ class HolderResolverTest {
         List<DataFile> files = table.streamFiles().toList();
         PlannedQuery query = new PlannedQuery(
                 new DistributedPlan(List.of()),
-                List.of(new ScanFiles(table, List.copyOf(files))),
+                List.of(new BoundScan(table, List.copyOf(files))),
                 new IdentityHashMap<>());
         EvaluationContext context = new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE);
         HolderResolver resolver = new HolderResolver(
-                new QueryRequest(query, snapshot, () -> state, (_, _) -> true, context, RunOptions.DEFAULT, () -> 0),
+                new QueryRequest(query, snapshot, () -> state, _ -> _ -> true, context, RunOptions.DEFAULT, () -> 0),
                 new MembershipView(List.of()));
 
-        assertThat(files).map(resolver::listFileHolders).containsExactly(List.of("first"), List.of("second"));
+        assertThat(files)
+                .map(file -> resolver.listFileHolders(FileCursor.ofFile(file)))
+                .containsExactly(List.of("first"), List.of("second"));
     }
 
     private void moveSet(int setId, String workerName) {

@@ -11,6 +11,7 @@ import io.nyala.health.WorkerState;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.ScanFile;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -77,10 +78,10 @@ class FragmentSchedulerTest {
 
         assertThat(nodes)
                 .hasSize(WORKER_COUNT)
-                .allSatisfy(node ->
-                        assertThat(node.getFilesByScanId().get(0).size()).isBetween(75, 125));
+                .allSatisfy(node -> assertThat(node.getFilesByScanId().get(0).getFileCount())
+                        .isBetween(75, 125));
         assertThat(nodes.stream()
-                        .flatMap(node -> node.getFilesByScanId().get(0).stream())
+                        .flatMap(node -> node.getFilesByScanId().get(0).listFiles().stream())
                         .collect(Collectors.toSet()))
                 .hasSize(files.size());
     }
@@ -369,6 +370,7 @@ class FragmentSchedulerTest {
                     .get(2)) {
                 node.getFilesByScanId()
                         .get(0)
+                        .listFiles()
                         .forEach(file -> readReplicas.add(node.getWorker().name() + " " + file.fileId()));
             }
         }
@@ -414,7 +416,7 @@ class FragmentSchedulerTest {
         return schedule.participants().stream()
                 .filter(node -> node.getWorker().name().equals(workerName))
                 .mapToInt(node ->
-                        node.getFilesByScanId().getOrDefault(0, List.of()).size())
+                        node.getFilesByScanId().getOrDefault(0, ScanSet.EMPTY).getFileCount())
                 .sum();
     }
 
@@ -452,7 +454,7 @@ class FragmentSchedulerTest {
                 replicaSetId -> IntStream.range(0, 3)
                         .mapToObj(offset -> "worker-" + (replicaSetId + offset) % WORKER_COUNT)
                         .toList(),
-                (worker, _) -> !restoringNames.contains(worker.name()),
+                worker -> _ -> !restoringNames.contains(worker.name()),
                 exclusions,
                 history,
                 processorCount,
@@ -460,7 +462,7 @@ class FragmentSchedulerTest {
                 true,
                 new SplittableRandom(seed),
                 Map.of());
-        return FragmentScheduler.createSchedule(plan, _ -> List.copyOf(files), input);
+        return FragmentScheduler.createSchedule(plan, _ -> ScanSet.ofFiles(files), input);
     }
 
     private void setWorker(int index, WorkerState state, boolean isSlow) {

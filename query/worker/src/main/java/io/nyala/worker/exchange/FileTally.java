@@ -11,12 +11,17 @@ public record FileTally(int fileCount, long digest) {
     public static final FileTally EMPTY = new FileTally(0, 0);
 
     public static FileTally of(int scanId, long fileId) {
-        return new FileTally(1, HashCommon.murmurHash3(HashCommon.murmurHash3(fileId) + scanId + 1));
+        return new FileTally(1, computeDigest(scanId, fileId, 0));
     }
 
     /** Each part of a divided file has a digest of its own. */
     public static FileTally of(int scanId, ScanFile file) {
-        return of(scanId, file.fileId() + HashCommon.mix(file.firstRow()));
+        return new FileTally(1, computeDigest(scanId, file.fileId(), file.firstRow()));
+    }
+
+    /** Returns the digest of one file, or of the part that starts at firstRow. */
+    public static long computeDigest(int scanId, long fileId, long firstRow) {
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(fileId + HashCommon.mix(firstRow)) + scanId + 1);
     }
 
     public FileTally add(FileTally other) {

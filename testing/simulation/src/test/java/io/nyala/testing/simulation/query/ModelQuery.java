@@ -9,8 +9,8 @@ import io.nyala.metadata.column.ColumnMapping;
 import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.ReplicaSet;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
-import io.nyala.optimizer.ScanFiles;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -108,10 +108,10 @@ record ModelQuery(Shape shape, List<DataFile> files, int workerCount, long shuff
                                 .toList()));
         return new QueryRequest(
                 new PlannedQuery(
-                        createPlan(), List.of(new ScanFiles(table, List.copyOf(files))), new IdentityHashMap<>()),
+                        createPlan(), List.of(new BoundScan(table, List.copyOf(files))), new IdentityHashMap<>()),
                 snapshot,
                 () -> snapshot,
-                (_, _) -> true,
+                _ -> _ -> true,
                 new EvaluationContext(ZoneOffset.UTC, 0, 0, SessionFunctions.UNAVAILABLE),
                 options,
                 () -> 0);

@@ -5,10 +5,11 @@ import io.nyala.metadata.file.DataFile;
 import io.nyala.metadata.file.FilePart;
 import io.nyala.metadata.file.ScanFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.optimizer.scan.FileCursor;
+import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.tree.DeferredConditions;
 import io.nyala.plan.PlanNode.ScanColumn;
 import io.nyala.plan.PlanNode.TableScan;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * @param partRowCount the most rows of a file that one worker must scan, or WHOLE_FILES
  * @param areIndexesEnabled false if a security barrier has kept the planner from using the indexes of table
  */
-public record ScanFiles(
+public record BoundScan(
         TableMetadata table,
-        List<ScanFile> files,
+        ScanSet files,
         @Nullable Narrowing narrowing,
         long partRowCount,
         boolean areIndexesEnabled) {
     public static final long WHOLE_FILES = Long.MAX_VALUE;
 
-    /** A file's entry in a plan, in a schedule, in a start message, and among the splits of the worker that scans it. */
+    /** A file's entry in a schedule, in a start message, and among the splits of the worker that scans it. */
     private static final long BYTES_PER_FILE = 320;
 
     /** The variable fields are in a start message's builder, in its bytes, in a frame, and in a worker's splits. */
@@ -47,47 +48,39 @@ public record ScanFiles(
         }
     }
 
-    public ScanFiles(TableMetadata table, List<ScanFile> files) {
-        this(table, files, null, WHOLE_FILES, true);
+    public BoundScan(TableMetadata table, List<? extends ScanFile> files) {
+        this(table, ScanSet.ofFiles(files), null, WHOLE_FILES, true);
     }
 
-    /**
-     * Precedes the listing of fileCount files for a scan. It may wait for the memory.
-     *
-     * @param variableBytes the sum of ScanFile.countVariableBytes over those files
-     */
-    public static void reserveMemory(PlanningContext context, long fileCount, long variableBytes) {
+    /** Reserves the memory that the dispatch of files will take. It may wait for it. */
+    public static void reserveMemory(PlanningContext context, ScanSet files) {
         context.evaluationContext()
                 .monitor()
-                .reservePlanBytes(BYTES_PER_FILE * fileCount + VARIABLE_COPY_COUNT * variableBytes);
+                .reservePlanBytes(
+                        BYTES_PER_FILE * files.getFileCount() + VARIABLE_COPY_COUNT * files.countVariableBytes());
     }
 
-    /** Returns the sum of ScanFile.countVariableBytes over files. */
-    public long countVariableBytes() {
-        return files.stream().mapToLong(ScanFile::countVariableBytes).sum();
-    }
-
-    public ScanFiles withWholeFiles() {
-        return new ScanFiles(table, files, narrowing, WHOLE_FILES, areIndexesEnabled);
+    public BoundScan withWholeFiles() {
+        return new BoundScan(table, files, narrowing, WHOLE_FILES, areIndexesEnabled);
     }
 
     /** Returns files, with FileParts in place of each replicated file of more than partRowCount rows. */
-    public List<ScanFile> divideFiles() {
+    public ScanSet divideFiles() {
         if (partRowCount == WHOLE_FILES) {
             return files;
         }
-        List<ScanFile> parts = new ArrayList<>();
-        for (ScanFile file : files) {
+        ScanSet.Builder parts = new ScanSet.Builder();
+        for (FileCursor file = files.openCursor(); file.advance(); ) {
             long rowCount = file.getPhysicalRowCount();
-            if (file instanceof DataFile data && !data.isExternal() && rowCount > partRowCount) {
+            if (rowCount > partRowCount && !file.isExternal() && file.getFile() instanceof DataFile data) {
                 for (long firstRow = 0; firstRow < rowCount; firstRow += partRowCount) {
-                    parts.add(new FilePart(data, firstRow, Math.min(rowCount, firstRow + partRowCount)));
+                    parts.addFile(new FilePart(data, firstRow, Math.min(rowCount, firstRow + partRowCount)));
                 }
             } else {
-                parts.add(file);
+                parts.addFile(file);
             }
         }
-        return parts;
+        return parts.build();
     }
 
     /** Returns the columns of scan, and those that it omits only because of the files that DeferredConditions have selected. */
@@ -98,8 +91,8 @@ public record ScanFiles(
     }
 
     /** @param plannedScan is ignored if the files have been narrowed before */
-    public ScanFiles narrowFiles(List<ScanFile> remainingFiles, TableScan plannedScan, List<Expression> keyConditions) {
-        return new ScanFiles(
+    public BoundScan narrowFiles(ScanSet remainingFiles, TableScan plannedScan, List<Expression> keyConditions) {
+        return new BoundScan(
                 table,
                 remainingFiles,
                 narrowing == null
