@@ -20,7 +20,8 @@ final class ImportRequests {
     /** Reading a large tree takes long. The connection's own watch detects a worker that has stopped. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofDays(2);
 
-    private static final int MAX_HANDSHAKE_COUNT = 5;
+    /** Bounds the wait for a worker that reaches the health service, but not this coordinator. */
+    private static final int MAX_HANDSHAKE_COUNT = 20;
 
     private ImportRequests() {}
 
@@ -72,7 +73,7 @@ final class ImportRequests {
 
     /**
      * A busy worker may be late with the handshake of a new connection. The request has not been sent then, and is
-     * repeated as long as the worker answers on the control lane.
+     * repeated as long as the worker answers on the control lane, or the health service has not declared it dead.
      */
     private static <T> CompletableFuture<T> sendRequest(
             ClusterServices services,
@@ -93,13 +94,12 @@ final class ImportRequests {
         Registration watch = controlConnection.watch();
         return sender.apply(connection)
                 .exceptionallyCompose(error -> {
-                    if (connection.getProtocolVersion() != 0 || !controlConnection.isOpen()) {
-                        return CompletableFuture.failedFuture(error);
-                    }
-                    CompletableFuture<T> retry = sendRequest(services, workerName, sender, remainingCount - 1)
-                            .copy();
-                    Registration closeListener = controlConnection.addCloseListener(retry::completeExceptionally);
-                    return retry.whenComplete((_, _) -> closeListener.close());
+                    // For a dead worker, the next getConnection throws.
+                    boolean mayBeAlive = services.membership().isServiceConnected()
+                            || (controlConnection.isOpen() && controlConnection.getProtocolVersion() != 0);
+                    return connection.getProtocolVersion() == 0 && mayBeAlive
+                            ? sendRequest(services, workerName, sender, remainingCount - 1)
+                            : CompletableFuture.failedFuture(error);
                 })
                 .whenComplete((_, _) -> watch.close());
     }
