@@ -91,3 +91,15 @@ A busy Xeon gave 120 to 150 for Snappy. Its profile of a copy: decompression 32%
 | Skipping hashes below the sketch's least bucket | 2.5 to 2.9 ns per value against 3.0, and no change in the profile. Dropped |
 | The sketch's hash in one loop | 4.5 ns. Dropped |
 | The native Snappy library | 3.7 against 4.2 ms for MD5 strings, but 3.6 against 3.0 for tracking numbers and slower for all numbers. Dropped |
+
+## One worker of the fleet
+
+A cluster of one worker on four shared cores imported the files that worker 0 of 250 holds, with 64 sessions. It is also the coordinator and inspects every file, where a worker of the fleet inspects a third.
+
+| Files | Seconds | Processor seconds | Profile |
+|---|--:|--:|---|
+| The three large tables, 2.2 GB | 12 | 29 | Inspection 57%, JIT 22%, hashing 10% |
+| 6,827 cold tables with 23,000 files, at scale 10, without an AOT cache | 74 to 90 | 137 to 165 | JIT 22%, tasks per file 16%, sessions 14%, staging 11%, waking threads 7%, applying deltas 4% |
+
+So the fleet's four minutes are the cold tables, and no single cost. In a wall-clock profile the staging directory's fsyncs held the carriers of the virtual threads for about half of the time. **Platform threads for the
+requests gained nothing:** 77 and 87 s against 74 and 90, alternately, at a load of 43 to 53. They were dropped, but may matter on disks with a slow fsync. Halving still needs a statement that imports many tables with one request per worker and one commit.

@@ -34,3 +34,7 @@ instead of 7; `UnverifiedChannels` still bounds the number of such sockets. A pa
 
 **Cost.** A peer that answers pings but accepts no connection, as when it has no file descriptors left, fails a new connection after 56 s instead of 7. The first CONTROL connection has no probe, and an acceptor of release 0.4 still closes after 7 s.
 The simulation does not model the probe, and no fleet has run this change.
+
+**Imports without a CONTROL connection.** On 1,000 workers one slow machine failed four imports five times each. An import repeated an unsent request only while the CONTROL connection stayed open, and at a first contact that connection's handshake
+times out as well. A test reproduces this; the fleet's messages were not kept, so it is the likely cause, not a proven one. The request is now repeated up to 20 times while the health service is connected and has not declared the worker dead.
+An import whose coordinator alone is cut off from a worker therefore fails after 140 s instead of 7. An established connection that falls silent still fails the import, since its request may have been executed.
