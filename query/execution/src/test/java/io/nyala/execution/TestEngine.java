@@ -28,6 +28,7 @@ import io.nyala.plan.ColumnAllocator;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
+import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.vector.Batch;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.type.DataType;
@@ -67,6 +68,16 @@ public final class TestEngine implements AutoCloseable, TableAccess {
 
     public TestEngine(ExecutionConfig config) {
         engine = new ExecutionEngine(config, this);
+    }
+
+    /** Returns an engine whose operators change their method at row counts that are divided by divisor. */
+    public static TestEngine createScaledEngine(Path spillDirectory, int divisor, long memoryBytes) {
+        SpillConfig spill = new SpillConfig(
+                () -> new ScratchDirectory(spillDirectory),
+                DiskLimit.ofBytes(1L << 32),
+                SpillConfig.NO_THRESHOLD,
+                divisor);
+        return new TestEngine(new ExecutionConfig(4, memoryBytes, memoryBytes, spill));
     }
 
     public ExecutionEngine getEngine() {

@@ -1,15 +1,16 @@
 package io.nyala.execution.aggregate;
 
+import io.nyala.execution.hash.DenseCode;
+import io.nyala.execution.hash.DenseCode.Digit;
+import io.nyala.execution.hash.DenseCode.ListDigit;
+import io.nyala.execution.hash.DenseCode.RangeDigit;
 import io.nyala.execution.hash.GroupTable;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
-import io.nyala.vector.DictionaryVector;
-import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
-import io.nyala.vector.VectorBuilder;
 import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.PhysicalType;
 import java.util.ArrayList;
@@ -18,13 +19,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps the keys of a group to one int, whose digits are the codes of the columns. The layout is chosen from a sample, so
- * DenseKeyEncoder checks every key against it. Immutable.
+ * The DenseCode of the keys of a DenseTable. It is chosen from a sample, so later keys may have no code. Immutable.
  *
- * @param digits from the most significant to the least
  * @param slotBits this many low bits of a code are its slot, and the others its partition
  */
-record DenseKeyLayout(List<Digit> digits, int slotBits) {
+record DenseKeyLayout(DenseCode code, int slotBits) {
     /** A sample of up to 2^MAX_SLOT_BITS codes gets one partition. */
     static final int MAX_SLOT_BITS = 18;
 
@@ -37,24 +36,6 @@ record DenseKeyLayout(List<Digit> digits, int slotBits) {
 
     private static final int MAX_LISTED_VALUE_COUNT = 2048;
     private static final long MAX_LISTED_BYTES = 256 * 1024;
-
-    /** The codes of one key column, from 0 to size - 1. */
-    sealed interface Digit {
-        int column();
-
-        int size();
-    }
-
-    /** The code of a value is its offset from base, in wrapping arithmetic. If isNullable, code 0 stands for NULL only. */
-    record RangeDigit(int column, int size, long base, boolean isNullable) implements Digit {}
-
-    /** The code of a value, or of NULL, is its index in values. */
-    record ListDigit(int column, FlatVector values) implements Digit {
-        @Override
-        public int size() {
-            return values.size();
-        }
-    }
 
     /** Returns a layout that holds the keys of sample and similar ones, or null if they are too sparse. */
     static @Nullable DenseKeyLayout fitSample(Vector[] sample, List<DataType> types, PlanNodeContext context) {
@@ -78,37 +59,18 @@ record DenseKeyLayout(List<Digit> digits, int slotBits) {
         if (digits.getFirst() instanceof RangeDigit first) {
             digits.set(0, widenDigit(first, minorCount, PARTITION_COUNT * slotCount));
         }
-        return new DenseKeyLayout(List.copyOf(digits), Integer.numberOfTrailingZeros(slotCount));
-    }
-
-    /** Returns the key columns of rowCount codes from firstRow, and overwrites those codes. */
-    Vector[] decodeKeys(int[] codes, int firstRow, int rowCount) {
-        Vector[] keys = new Vector[digits.size()];
-        for (int index = keys.length - 1; index >= 0; index--) {
-            Digit digit = digits.get(index);
-            int[] digitCodes = new int[rowCount];
-            if (index == 0) {
-                System.arraycopy(codes, firstRow, digitCodes, 0, rowCount);
-            } else {
-                removeLastDigit(codes, firstRow, digit.size(), digitCodes);
-            }
-            keys[digit.column()] = switch (digit) {
-                case RangeDigit range -> decodeRange(range, digitCodes);
-                case ListDigit list -> new DictionaryVector(list.values(), digitCodes, rowCount);
-            };
-        }
-        return keys;
+        return new DenseKeyLayout(new DenseCode(List.copyOf(digits)), Integer.numberOfTrailingZeros(slotCount));
     }
 
     private static @Nullable Digit fitColumn(
             Vector[] sample, int column, DataType type, long maxSize, PlanNodeContext context) {
         boolean isInteger = type.getPhysicalType() == PhysicalType.LONG;
-        FlatVector values = sample.length == 1 ? null : listValues(sample[column], type, context);
+        ListDigit list = sample.length == 1 ? null : listValues(sample[column], column, type, context);
         RangeDigit range = isInteger ? fitRange((LongVector) sample[column].toFlat(), column, maxSize) : null;
-        if (values == null || (range != null && range.size() <= 2L * values.size())) {
+        if (list == null || (range != null && range.size() <= 2L * list.size())) {
             return range;
         }
-        return values.size() <= maxSize ? new ListDigit(column, values) : null;
+        return list.size() <= maxSize ? list : null;
     }
 
     private static @Nullable RangeDigit fitRange(LongVector values, int column, long maxSize) {
@@ -139,8 +101,8 @@ record DenseKeyLayout(List<Digit> digits, int slotBits) {
         return new RangeDigit(digit.column(), codeCount / minorCount, digit.base() - lowerCount, true);
     }
 
-    /** Returns the distinct values of column, or null if they are too many. */
-    private static @Nullable FlatVector listValues(Vector column, DataType type, PlanNodeContext context) {
+    /** Returns the digit of the distinct values of a column, or null if they are too many. */
+    private static @Nullable ListDigit listValues(Vector values, int column, DataType type, PlanNodeContext context) {
         if (!GroupTable.hasIdenticalKeys(type)) {
             return null;
         }
@@ -148,43 +110,16 @@ record DenseKeyLayout(List<Digit> digits, int slotBits) {
         try (MemoryReservation reservation = context.createReservation()) {
             GroupTable table = GroupTable.create(List.of(type), reservation);
             int[] groupIds = new int[MAX_LISTED_VALUE_COUNT];
-            for (int row = 0; row < column.size() && table.getGroupCount() <= maxValueCount; row += groupIds.length) {
-                int rowCount = Math.min(groupIds.length, column.size() - row);
-                Vector slice = column.gatherRows(RowRanges.getRange(row, rowCount), rowCount);
+            for (int row = 0; row < values.size() && table.getGroupCount() <= maxValueCount; row += groupIds.length) {
+                int rowCount = Math.min(groupIds.length, values.size() - row);
+                Vector slice = values.gatherRows(RowRanges.getRange(row, rowCount), rowCount);
                 table.assignGroups(new Vector[] {slice}, rowCount, groupIds);
             }
             if (table.getGroupCount() > maxValueCount) {
                 return null;
             }
-            VectorBuilder builder = VectorBuilder.create(type, table.getGroupCount());
-            builder.appendVector(table.getKeys(0, table.getGroupCount())[0]);
-            FlatVector values = builder.build();
-            return values.getRetainedBytes() <= MAX_LISTED_BYTES ? values : null;
+            ListDigit digit = ListDigit.copyKeys(column, table, type);
+            return digit.values().getRetainedBytes() <= MAX_LISTED_BYTES ? digit : null;
         }
-    }
-
-    private static void removeLastDigit(int[] codes, int firstRow, int size, int[] digitCodes) {
-        for (int row = 0; row < digitCodes.length; row++) {
-            int code = codes[firstRow + row];
-            int quotient = code / size;
-            digitCodes[row] = code - quotient * size;
-            codes[firstRow + row] = quotient;
-        }
-    }
-
-    private static LongVector decodeRange(RangeDigit digit, int[] codes) {
-        long[] values = new long[codes.length];
-        long base = digit.base();
-        int signs = 0;
-        for (int row = 0; row < codes.length; row++) {
-            values[row] = base + codes[row];
-            signs |= codes[row] - 1;
-        }
-        boolean[] nulls = digit.isNullable() && signs < 0 ? new boolean[codes.length] : null;
-        for (int row = 0; nulls != null && row < codes.length; row++) {
-            nulls[row] = codes[row] == 0;
-            values[row] = nulls[row] ? 0 : values[row];
-        }
-        return new LongVector(values, nulls, codes.length);
     }
 }

@@ -74,7 +74,7 @@ final class DenseReader implements SupplierSource.BatchSupplier {
         int rowCount = Math.min(Batch.TARGET_ROW_COUNT, groupCount - nextGroup);
         Vector[] states = new Vector[folds.size()];
         Arrays.setAll(states, state -> buildState(state, rowCount));
-        Vector[] keys = table.keyLayout.decodeKeys(codes, nextGroup, rowCount);
+        Vector[] keys = table.keyLayout.code().decodeColumns(codes, nextGroup, rowCount);
         nextGroup += rowCount;
         table.readGroupCount.addAndGet(rowCount);
         return new Batch(Batches.joinColumns(keys, emitsStates ? states : computeResults(states, rowCount)), rowCount);

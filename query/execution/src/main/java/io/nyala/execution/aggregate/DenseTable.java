@@ -1,6 +1,7 @@
 package io.nyala.execution.aggregate;
 
 import io.nyala.execution.batch.Columns;
+import io.nyala.execution.hash.DenseCodeEncoder;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.execution.pipeline.SupplierSource;
@@ -30,7 +31,7 @@ final class DenseTable implements AutoCloseable {
     private final PlanNodeContext context;
     private final MemoryReservation keyReservation;
     private final MemoryReservation reservation;
-    private final DenseKeyEncoder encoder;
+    private final DenseCodeEncoder encoder;
     private final PlaneWriter inputWriter;
     private final PlaneWriter stateWriter;
     /** Includes those of merged tables. */
@@ -46,7 +47,7 @@ final class DenseTable implements AutoCloseable {
         this.context = context;
         keyReservation = context.createReservation();
         reservation = context.createReservation();
-        encoder = new DenseKeyEncoder(keyLayout, Columns.getTypes(layout.node.keys()), keyReservation);
+        encoder = new DenseCodeEncoder(keyLayout.code(), Columns.getTypes(layout.node.keys()), keyReservation);
         inputWriter = createWriter(layout.readsStates());
         stateWriter = createWriter(true);
     }
@@ -115,7 +116,7 @@ final class DenseTable implements AutoCloseable {
         if (batch.rowCount() == 0) {
             return true;
         }
-        int[] codes = encoder.encodeKeys(batch);
+        int[] codes = encoder.encodeRows(batch.columns(), batch.rowCount());
         if (codes == null
                 || !writer.tryAddRows(batch, codes, MAX_MAGNITUDE - getMaxMagnitude() + writer.getMaxMagnitude())) {
             return false;

@@ -181,6 +181,15 @@ public final class SpillableRows implements AutoCloseable {
                 : CompletableFuture.allOf(pendingWrites.toArray(CompletableFuture<?>[]::new));
     }
 
+    /** Returns all rows, or null if isSpilled. They stay revocable, so the caller needs a grant for as long as it retains them. */
+    public synchronized @Nullable List<Batch> peekBatches() {
+        return isSpilled
+                ? null
+                : chunks.stream()
+                        .flatMap(chunk -> Objects.requireNonNull(chunk.batches).stream())
+                        .toList();
+    }
+
     /** Removes and returns all rows, or returns null and removes nothing if isSpilled. Not for use beside a reader. */
     public @Nullable List<Batch> takeBatches() {
         List<Batch> batches = new ArrayList<>();

@@ -2,9 +2,11 @@ package io.nyala.execution.filter;
 
 import io.nyala.execution.hash.LongRange;
 import io.nyala.execution.memory.MemoryReservation;
+import io.nyala.vector.Batch;
 import io.nyala.vector.LongVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -61,12 +63,12 @@ public final class KeyBitmap {
     }
 
     /**
-     * Returns an empty bitmap for the first rowCount values of key, which span range, or null if it would be too large.
+     * Returns an empty bitmap for the rowCount values of keys, which span range, or null if it would be too large.
      *
      * @param spareBytes the limit of a bitmap that exceeds the grant of its rows
      */
     public static @Nullable KeyBitmap allocateBitmap(
-            LongVector key, int rowCount, LongRange range, long spareBytes, MemoryReservation reservation) {
+            List<LongVector> keys, int rowCount, LongRange range, long spareBytes, MemoryReservation reservation) {
         long usefulSize =
                 Math.max(rowCount * MAX_BITS_PER_ROW, Math.min(rowCount * MAX_CACHED_BITS_PER_ROW, MAX_CACHED_BITS));
         long affordableSize = Math.max(rowCount * GRANTED_BITS_PER_ROW, Math.min(spareBytes, 1 << 29) * Byte.SIZE);
@@ -79,12 +81,9 @@ public final class KeyBitmap {
             boolean[] hasValues = new boolean[(int) (span >>> pageShift) + 2];
             long maxUsedPageCount = Math.min(maxSize, range.getSize() / MIN_PAGING_GAIN) >>> pageShift;
             int usedPageCount = 0;
-            for (int row = 0; row < rowCount && usedPageCount <= maxUsedPageCount; row++) {
-                int page = key.isNull(row) ? 0 : (int) ((key.values()[row] - range.minimum()) >>> pageShift);
-                if (!hasValues[page]) {
-                    hasValues[page] = true;
-                    usedPageCount++;
-                }
+            for (int index = 0; index < keys.size() && usedPageCount <= maxUsedPageCount; index++) {
+                usedPageCount += markPages(
+                        keys.get(index), range.minimum(), pageShift, maxUsedPageCount - usedPageCount, hasValues);
             }
             if (usedPageCount <= maxUsedPageCount) {
                 int size = usedPageCount << pageShift;
@@ -95,6 +94,30 @@ public final class KeyBitmap {
         return range.getSize() <= maxSize
                 ? new KeyBitmap(range.minimum(), (int) range.getSize(), 0, null, reservation)
                 : null;
+    }
+
+    /** Sets the elements of hasValues for the pages of key, until over maxCount are new. Returns the count of those. */
+    private static int markPages(LongVector key, long minimum, int pageShift, long maxCount, boolean[] hasValues) {
+        int newCount = 0;
+        LongRange range = key.size() <= Batch.TARGET_ROW_COUNT ? LongRange.of(key, key.size()) : LongRange.EMPTY;
+        // A batch of ascending ids fills a few adjacent pages.
+        if (!range.isEmpty() && range.getSize() <= MAX_UNPAGED_BITS_PER_ROW * key.size()) {
+            for (long page = (range.minimum() - minimum) >>> pageShift;
+                    page <= (range.maximum() - minimum) >>> pageShift;
+                    page++) {
+                newCount += hasValues[(int) page] ? 0 : 1;
+                hasValues[(int) page] = true;
+            }
+            return newCount;
+        }
+        for (int row = 0; row < key.size() && newCount <= maxCount; row++) {
+            int page = key.isNull(row) ? 0 : (int) ((key.values()[row] - minimum) >>> pageShift);
+            if (!hasValues[page]) {
+                hasValues[page] = true;
+                newCount++;
+            }
+        }
+        return newCount;
     }
 
     /** Returns the bit index of value, or getSize() if it has no bit. */
@@ -195,7 +218,8 @@ public final class KeyBitmap {
         }
     }
 
-    private void addOffsets(int[] offsets, int rowCount, boolean isConcurrent) {
+    /** Like addValues, for results of computeOffsets. */
+    public void addOffsets(int[] offsets, int rowCount, boolean isConcurrent) {
         int wordIndex = 0;
         long pendingBits = 0;
         for (int index = 0; index < rowCount; index++) {

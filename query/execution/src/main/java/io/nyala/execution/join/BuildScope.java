@@ -6,6 +6,7 @@ import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.execution.pipeline.PlanNodeContext;
 import io.nyala.vector.LongVector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +45,11 @@ record BuildScope(int rowCount, PlanNodeContext context, MemoryReservation reser
         return Pipeline.READY;
     }
 
-    /** Returns an empty bitmap for the values of key, which span range, or null if it would be too large. */
+    /** Returns an empty bitmap for the values of keys, which span range, or null if it would be too large. */
     @Nullable
-    KeyBitmap allocateBitmap(LongVector key, LongRange range) {
-        // The other half is for the ranks of a DenseJoinIndex.
-        return KeyBitmap.allocateBitmap(key, rowCount, range, context.getBufferBytes() / 2, reservation);
+    KeyBitmap allocateBitmap(List<LongVector> keys, LongRange range) {
+        // The other half is for the ranks of KeyPositions.
+        return KeyBitmap.allocateBitmap(keys, rowCount, range, context.getBufferBytes() / 2, reservation);
     }
 
     int[] allocateInts(int length) {

@@ -3,27 +3,26 @@ package io.nyala.execution.join;
 import io.nyala.execution.filter.KeyBitmap;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The index of one integer key that fits a KeyBitmap, without hashing or key comparison. A bitmap tells which values
- * occur. The head of a value is at its offset in the bitmap or, if that is sparse, at its rank.
+ * occur. The head of a value is at its position.
  */
 final class DenseJoinIndex extends JoinIndex {
-    private static final int MAX_DIRECT_ENTRIES_PER_ROW = 4;
-    private static final int ALWAYS_DIRECT_ENTRY_COUNT = 4096;
+
     private static final VarHandle HEADS = MethodHandles.arrayElementVarHandle(int[].class);
 
     private final LongRange range;
     private final KeyBitmap bitmap;
 
-    /** The number of values before each word of the bitmap, or null if heads is addressed by offset. */
-    private int @Nullable [] wordRanks;
-
+    private @Nullable KeyPositions positions;
     /** The head of each value plus one, or 0. */
     private int[] heads = new int[0];
 
@@ -45,7 +44,10 @@ final class DenseJoinIndex extends JoinIndex {
         boolean isConcurrent = scope.isConcurrent();
         return scope.processRows((firstRow, endRow) -> bitmap.addValues(key, firstRow, endRow, isConcurrent))
                 .thenCompose(_ -> {
-                    boolean isUnique = allocateHeads(scope) == scope.rowCount();
+                    int valueCount = KeyPositions.countValues(bitmap);
+                    boolean isUnique = valueCount == scope.rowCount();
+                    positions = new KeyPositions(bitmap, valueCount, scope);
+                    heads = scope.allocateInts(positions.getCount());
                     return scope.processRows((firstRow, endRow) -> bitmap.forEachBlock(
                             key,
                             firstRow,
@@ -58,37 +60,21 @@ final class DenseJoinIndex extends JoinIndex {
     @Override
     int findMatches(Vector[] keys, int rowCount, int[] probeRows, int[] buildRows) {
         bitmap.computeOffsets((LongVector) keys[0].toFlat(), 0, rowCount, buildRows);
-        int matchCount = bitmap.selectRows(buildRows, rowCount, probeRows);
-        int[] valueHeads = heads;
-        for (int index = 0; index < matchCount; index++) {
-            buildRows[index] = valueHeads[getHeadIndex(buildRows[probeRows[index]])] - 1;
+        int matchCount = Objects.requireNonNull(positions).selectEntries(heads, buildRows, rowCount, probeRows);
+        if (matchCount == rowCount) {
+            System.arraycopy(RowRanges.getSequence(rowCount), 0, probeRows, 0, rowCount);
         }
         return matchCount;
     }
 
-    /** Returns the number of distinct values. */
-    private int allocateHeads(BuildScope scope) {
-        long[] words = bitmap.getWords();
-        int[] ranks = scope.allocateInts(words.length);
-        int valueCount = 0;
-        for (int index = 0; index < words.length; index++) {
-            ranks[index] = valueCount;
-            valueCount += Long.bitCount(words[index]);
-        }
-        boolean isDirect =
-                bitmap.getSize() <= Math.max((long) valueCount * MAX_DIRECT_ENTRIES_PER_ROW, ALWAYS_DIRECT_ENTRY_COUNT);
-        wordRanks = isDirect ? null : ranks;
-        heads = scope.allocateInts(isDirect ? bitmap.getSize() : valueCount);
-        return valueCount;
-    }
-
     private void assignHeads(int[] offsets, int firstRow, int endRow, boolean isUnique, boolean isConcurrent) {
 
+        Objects.requireNonNull(positions).convertOffsets(offsets, endRow - firstRow);
         for (int row = firstRow; row < endRow; row++) {
-            if (offsets[row - firstRow] == bitmap.getSize()) {
+            int headIndex = offsets[row - firstRow];
+            if (headIndex == heads.length - 1) {
                 continue;
             }
-            int headIndex = getHeadIndex(offsets[row - firstRow]);
             int headPlusOne = isUnique ? 0 : heads[headIndex];
             if (headPlusOne == 0 && (isUnique || !isConcurrent)) {
                 heads[headIndex] = row + 1;
@@ -99,12 +85,5 @@ final class DenseJoinIndex extends JoinIndex {
                 addDuplicate(row, headPlusOne - 1);
             }
         }
-    }
-
-    private int getHeadIndex(int offset) {
-        int[] ranks = wordRanks;
-        return ranks == null
-                ? offset
-                : ranks[offset >>> 6] + Long.bitCount(bitmap.getWords()[offset >>> 6] & ~(-1L << offset));
     }
 }

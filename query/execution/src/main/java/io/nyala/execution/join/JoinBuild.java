@@ -10,12 +10,13 @@ import io.nyala.execution.pipeline.Sources;
 import io.nyala.execution.pipeline.WorkingSet;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.PlanNode;
+import io.nyala.vector.Batch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right input of a join. It becomes one JoinTable, which all probes share, if the memory for that is granted when the
+ * The right input of a join. It becomes one PackedJoinTable or JoinTable, which all probes share, if the memory for that is granted when the
  * input ends. Otherwise it becomes hash partitions that can spill. Thread-safe.
  */
 public final class JoinBuild implements SinkFactory {
@@ -29,13 +30,17 @@ public final class JoinBuild implements SinkFactory {
     private final CompletableFuture<Void> readyFuture = new CompletableFuture<>();
     private final List<KeyFilter> keyFilters;
     private final List<InequalityFilter> inequalityFilters;
+    private final boolean supportsPacking;
     private @Nullable JoinTable table;
+    private @Nullable PackedJoinTable packedTable;
+    private boolean isPacked;
 
     /** @param columns the layout of the input's batches */
     public JoinBuild(PlanNode.Join join, List<Column> columns, PlanNodeContext context) {
         this.join = join;
         this.columns = columns;
         this.context = context;
+        supportsPacking = PackedJoinBuilder.supportsJoin(join, columns);
         partitioning = new JoinPartitioning(join);
         side = partitioning.createBuildSide(columns, context);
         firstRows = new SpillableRows(Columns.getTypes(columns), context);
@@ -79,12 +84,48 @@ public final class JoinBuild implements SinkFactory {
         return Sink.switchSink(
                 firstRows.createSink(),
                 () -> firstRows.isSpilled()
-                        || JoinTable.getRequiredBytes(join, firstRows) > WorkingSet.getMaxBytes(context),
+                        || Math.min(JoinTable.getRequiredBytes(join, firstRows), getPackingBytes())
+                                > WorkingSet.getMaxBytes(context),
                 side::createSink);
     }
 
     @Override
     public CompletableFuture<?> finishInput() {
+        List<Batch> batches = !side.isPartitioned()
+                        && firstRows.getRowCount() >= context.scaleAggregationCount(PackedJoinBuilder.MIN_ROW_COUNT)
+                        && workingSet.tryReserve(getPackingBytes(), WorkingSet.getMaxBytes(context))
+                ? firstRows.peekBatches()
+                : null;
+        if (batches == null) {
+            workingSet.close();
+            return buildGeneralTable();
+        }
+        PlanNodeContext tableContext = workingSet.getContext();
+        BuildScope scope =
+                new BuildScope((int) firstRows.getRowCount(), tableContext, tableContext.createReservation());
+        return new PackedJoinBuilder(join, columns, batches, scope).buildTable().thenCompose(newTable -> {
+            if (newTable == null) {
+                workingSet.close();
+                return buildGeneralTable().thenApply(_ -> null);
+            }
+            packedTable = newTable;
+            isPacked = true;
+            keyFilters.getFirst().adoptBitmap(newTable.bitmap(), newTable.range());
+            context.addToCounter("packed tables", 1);
+            firstRows.close();
+            workingSet.releaseUnusedBytes();
+            return Pipeline.READY;
+        });
+    }
+
+    /** Returns the peak heap bytes of building a PackedJoinTable, or Long.MAX_VALUE if there can be none. */
+    private long getPackingBytes() {
+        return supportsPacking && firstRows.getRowCount() < PackedJoinBuilder.MAX_ROW_COUNT
+                ? firstRows.getFlatBytes() + PackedJoinBuilder.BYTES_PER_ROW * firstRows.getRowCount()
+                : Long.MAX_VALUE;
+    }
+
+    private CompletableFuture<?> buildGeneralTable() {
         if (side.isPartitioned()
                 || !workingSet.tryReserve(
                         JoinTable.getRequiredBytes(join, firstRows), WorkingSet.getMaxBytes(context))) {
@@ -105,12 +146,23 @@ public final class JoinBuild implements SinkFactory {
         if (table != null) {
             table.close();
         }
+        packedTable = null;
         firstRows.close();
         side.close();
         workingSet.close();
     }
 
-    /** Returns the table, or null if the rows are partitioned. For use after getReadyFuture has completed. */
+    /** For use after getReadyFuture has completed, also after close. */
+    boolean isPacked() {
+        return isPacked;
+    }
+
+    @Nullable
+    PackedJoinTable findPackedTable() {
+        return packedTable;
+    }
+
+    /** Returns the table, or null if the rows are packed or partitioned. For use after getReadyFuture has completed. */
     @Nullable
     JoinTable findTable() {
         return table;

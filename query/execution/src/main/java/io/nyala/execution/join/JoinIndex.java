@@ -4,6 +4,7 @@ import io.nyala.execution.filter.KeyBitmap;
 import io.nyala.execution.hash.LongRange;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.Vector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,9 @@ abstract sealed class JoinIndex permits DenseJoinIndex, HashJoinIndex, KeylessJo
         if (keys.length == 1
                 && keys[0] instanceof LongVector key
                 && !hasIncludedNull(key, isExcluded, scope.rowCount())) {
-            LongVector includedKey = key.withNulls(isExcluded);
+            LongVector includedKey = new LongVector(key.values(), isExcluded, scope.rowCount());
             LongRange range = LongRange.of(includedKey, scope.rowCount());
-            KeyBitmap bitmap = scope.allocateBitmap(includedKey, range);
+            KeyBitmap bitmap = scope.allocateBitmap(List.of(includedKey), range);
             if (bitmap != null) {
                 DenseJoinIndex index = new DenseJoinIndex(range, bitmap, scope);
                 return index.addRows(includedKey, scope).thenCompose(_ -> finishIndex(index, scope));

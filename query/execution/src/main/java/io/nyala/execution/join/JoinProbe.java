@@ -28,13 +28,17 @@ public final class JoinProbe implements AutoCloseable {
     }
 
     public Operator createOperator() {
+        PackedJoinTable packedTable = build.findPackedTable();
+        if (packedTable != null) {
+            return new PackedJoinOperator(layout, packedTable);
+        }
         JoinTable table = build.findTable();
         return table == null ? new SinkOperator(side.createSink()) : layout.createProbe(table, null, context);
     }
 
     /** Whether the join emits rows after its left input has ended. */
     public boolean hasFinalOutput() {
-        return build.findTable() == null
+        return (build.findTable() == null && !build.isPacked())
                 || JoinTable.hasBuildOutput(layout.join().kind());
     }
 

@@ -204,7 +204,7 @@ public final class JoinTable implements AutoCloseable {
                 .thenCompose(_ -> buildRangeIndex(batch, keys, scope))
                 .thenCompose(_ -> {
                     if (!keyFilters.isEmpty() && indexes[MATCH_PASS] instanceof DenseJoinIndex index) {
-                        keyFilters.getFirst().adoptIndex(index);
+                        keyFilters.getFirst().adoptBitmap(index.getBitmap(), index.getRange());
                     }
                     CompletableFuture<?>[] filterFutures = new CompletableFuture<?>[keyFilters.size()];
                     for (int index = 0; index < filterFutures.length; index++) {

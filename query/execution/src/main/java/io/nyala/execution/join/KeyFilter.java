@@ -10,6 +10,7 @@ import io.nyala.execution.pipeline.Pipeline;
 import io.nyala.vector.LongVector;
 import io.nyala.vector.RowRanges;
 import io.nyala.vector.Vector;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +49,9 @@ public final class KeyFilter implements FilterProvider {
         return bloomWords == null ? null : new WordBloomFilter(bloomWords, range);
     }
 
-    void adoptIndex(DenseJoinIndex index) {
-        range = index.getRange();
-        bitmap = index.getBitmap();
+    void adoptBitmap(KeyBitmap keyBitmap, LongRange keyRange) {
+        range = keyRange;
+        bitmap = keyBitmap;
     }
 
     CompletableFuture<Void> computeFilter(Vector key, BuildScope scope) {
@@ -60,7 +61,8 @@ public final class KeyFilter implements FilterProvider {
         int rowCount = scope.rowCount();
         if (key instanceof LongVector longs) {
             range = LongRange.of(longs, rowCount);
-            KeyBitmap newBitmap = scope.allocateBitmap(longs, range);
+            KeyBitmap newBitmap =
+                    scope.allocateBitmap(List.of(new LongVector(longs.values(), longs.nulls(), rowCount)), range);
             if (newBitmap != null) {
                 bitmap = newBitmap;
                 return scope.processRows(

@@ -4,17 +4,13 @@ import static io.nyala.execution.TestRows.assertSameRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.CollectingSink;
-import io.nyala.execution.ExecutionConfig;
 import io.nyala.execution.QueryHandle;
 import io.nyala.execution.TestEngine;
 import io.nyala.execution.batch.Columns;
-import io.nyala.execution.spill.DiskLimit;
-import io.nyala.execution.spill.SpillConfig;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.plan.AggregateCall;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanNode.AggregateStep;
-import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.vector.type.DataType;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -61,7 +57,7 @@ class DenseAggregationTest {
             for (int count = 1 + random.nextInt(3); count > 0; count--) {
                 generators.add(createArgument(rowCount, random));
             }
-            try (TestEngine engine = createEngine(divisor, 1L << 30)) {
+            try (TestEngine engine = TestEngine.createScaledEngine(spillDirectory, divisor, 1L << 30)) {
                 PlanNode table = createTable(engine, generators, rowCount);
                 List<Column> columns = table.getOutputColumns();
                 List<AggregateCall> calls = createCalls(engine, columns.subList(keyCount, columns.size()), random);
@@ -80,7 +76,7 @@ class DenseAggregationTest {
         for (long value : new long[] {-1L << magnitudeBits, (1L << magnitudeBits) - 1}) {
             Generator key = new Generator(DataType.BIGINT, row -> row < 100 ? (long) row : 7L);
             Generator argument = new Generator(DataType.BIGINT, _ -> value);
-            try (TestEngine engine = createEngine(1024, 1L << 30)) {
+            try (TestEngine engine = TestEngine.createScaledEngine(spillDirectory, 1024, 1L << 30)) {
                 PlanNode table = createTable(
                         engine, List.of(key, argument, argument, argument), magnitudeBits < 43 ? 9000 : 600_000);
                 List<AggregateCall> calls = new ArrayList<>(List.of(engine.createCall("count")));
@@ -95,7 +91,7 @@ class DenseAggregationTest {
     @Test
     void flushesAtTheMemoryLimit() {
         int rowCount = 2_500_000;
-        try (TestEngine engine = createEngine(1, 160 << 20)) {
+        try (TestEngine engine = TestEngine.createScaledEngine(spillDirectory, 1, 160 << 20)) {
             PlanNode groups = AggregationTest.countGroupsBySize(engine, rowCount, "%", 2_000_000, 1);
             CollectingSink sink = new CollectingSink(1);
             QueryHandle query = runPlan(engine, groups, 1, sink);
@@ -135,15 +131,6 @@ class DenseAggregationTest {
                 .startQuery(List.of(TestEngine.assignPlan(plan, Map.of(), sink, instanceCount)), TestEngine.CONTEXT);
         query.getCompletionFuture().join();
         return query;
-    }
-
-    private TestEngine createEngine(int divisor, long memoryBytes) {
-        SpillConfig spill = new SpillConfig(
-                () -> new ScratchDirectory(spillDirectory),
-                DiskLimit.ofBytes(1L << 32),
-                SpillConfig.NO_THRESHOLD,
-                divisor);
-        return new TestEngine(new ExecutionConfig(4, memoryBytes, memoryBytes, spill));
     }
 
     private static PlanNode createTable(TestEngine engine, List<Generator> generators, int rowCount) {

@@ -10,6 +10,7 @@ import io.nyala.vector.RowRanges;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,7 +33,8 @@ class BitmapFilterTest {
                 .toArray();
         LongVector keyVector = new LongVector(keys, null, keys.length);
         LongRange range = LongRange.of(keyVector, keys.length);
-        KeyBitmap bitmap = KeyBitmap.allocateBitmap(keyVector, keys.length, range, Long.MAX_VALUE, createReservation());
+        KeyBitmap bitmap =
+                KeyBitmap.allocateBitmap(List.of(keyVector), keys.length, range, Long.MAX_VALUE, createReservation());
         bitmap.addValues(keyVector, 0, keys.length, false);
         LongSet keySet = new LongOpenHashSet(keys);
         for (long center : keys) {
@@ -60,10 +62,10 @@ class BitmapFilterTest {
         LongRange range = LongRange.of(keyVector, keys.length);
         MemoryReservation reservation = createReservation();
 
-        assertThat(KeyBitmap.allocateBitmap(keyVector, keys.length, range, 500_000, reservation))
+        assertThat(KeyBitmap.allocateBitmap(List.of(keyVector), keys.length, range, 500_000, reservation))
                 .isNull();
         assertThat(reservation.getBytes()).isZero();
-        assertThat(KeyBitmap.allocateBitmap(keyVector, keys.length, range, 1_000_000, reservation))
+        assertThat(KeyBitmap.allocateBitmap(List.of(keyVector), keys.length, range, 1_000_000, reservation))
                 .isNotNull();
         assertThat(reservation.getBytes()).isEqualTo(range.getSize() / Byte.SIZE);
     }

@@ -1,13 +1,11 @@
-package io.nyala.execution.aggregate;
+package io.nyala.execution.hash;
 
-import io.nyala.execution.aggregate.DenseKeyLayout.Digit;
-import io.nyala.execution.aggregate.DenseKeyLayout.ListDigit;
-import io.nyala.execution.aggregate.DenseKeyLayout.RangeDigit;
 import io.nyala.execution.batch.Batches;
-import io.nyala.execution.hash.GroupTable;
+import io.nyala.execution.hash.DenseCode.Digit;
+import io.nyala.execution.hash.DenseCode.ListDigit;
+import io.nyala.execution.hash.DenseCode.RangeDigit;
 import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.function.column.DictionaryCache;
-import io.nyala.vector.Batch;
 import io.nyala.vector.DictionaryVector;
 import io.nyala.vector.FlatVector;
 import io.nyala.vector.LongVector;
@@ -17,8 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the codes of a DenseKeyLayout, and rejects a batch with a key that has none. Not thread-safe. */
-final class DenseKeyEncoder {
+/** Computes the DenseCode of rows, and rejects a batch with a row that has none. Not thread-safe. */
+public final class DenseCodeEncoder {
     private final List<Digit> digits;
     private final List<DigitEncoder> encoders = new ArrayList<>();
     private int[] codes = new int[0];
@@ -30,8 +28,8 @@ final class DenseKeyEncoder {
         boolean tryEncode(Vector key, int rowCount, int[] codes);
     }
 
-    DenseKeyEncoder(DenseKeyLayout layout, List<DataType> types, MemoryReservation reservation) {
-        digits = layout.digits();
+    public DenseCodeEncoder(DenseCode code, List<DataType> types, MemoryReservation reservation) {
+        digits = code.digits();
         for (Digit digit : digits) {
             encoders.add(
                     switch (digit) {
@@ -41,17 +39,15 @@ final class DenseKeyEncoder {
         }
     }
 
-    /** Returns the code of each row, in an array that is valid until the next call, or null if a key has none. */
-    int @Nullable [] encodeKeys(Batch batch) {
-        int rowCount = batch.rowCount();
+    /** Returns the code of each row, in an array that is valid until the next call, or null if a row has none. */
+    public int @Nullable [] encodeRows(Vector[] columns, int rowCount) {
         if (codes.length < rowCount) {
             codes = new int[rowCount];
             digitCodes = new int[digits.size() > 1 ? rowCount : 0];
         }
         for (int index = 0; index < digits.size(); index++) {
             Digit digit = digits.get(index);
-            if (!encoders.get(index)
-                    .tryEncode(batch.getColumn(digit.column()), rowCount, index == 0 ? codes : digitCodes)) {
+            if (!encoders.get(index).tryEncode(columns[digit.column()], rowCount, index == 0 ? codes : digitCodes)) {
                 return null;
             }
             if (index > 0) {
