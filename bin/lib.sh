@@ -44,6 +44,24 @@ read_heap_flag() {
     fail "the JVM does not start with the memory options of NYALA_JAVA_OPTS: ${size_options[*]-}"
 }
 
+count_processors() {
+  nproc 2>/dev/null || getconf _NPROCESSORS_ONLN
+}
+
+# Prints the MiB of a worker's heap if it is too large for compressed references, and otherwise 0. See journal/large-workers.md.
+compute_large_heap_mib() {
+  local heap_bytes heap_mib max_compressed_mib=$((31 * 1024))
+  heap_bytes=$(read_heap_flag MaxHeapSize) || exit
+  heap_mib=$((heap_bytes >> 20))
+  if [[ ! ${NYALA_JAVA_OPTS:-} =~ -Xmx|MaxHeapSize ]]; then
+    # Twice the most that WorkerCapacity gives to queries. A small excess would be lost to the longer references.
+    local max_useful_mib=$((3072 * $(count_processors)))
+    heap_mib=$((heap_mib < max_useful_mib ? heap_mib : max_useful_mib))
+    max_compressed_mib=$((40 * 1024))
+  fi
+  echo $((heap_mib > max_compressed_mib ? heap_mib : 0))
+}
+
 # Installs the Debian packages among the arguments that are missing.
 install_debian_packages() {
   local package missing=() as_root=()

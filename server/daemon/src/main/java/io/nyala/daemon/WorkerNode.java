@@ -1,6 +1,5 @@
 package io.nyala.daemon;
 
-import io.nyala.common.HeapBudget;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.coordinator.Coordinator;
@@ -24,7 +23,6 @@ import io.nyala.execution.LocalWriteRunner;
 import io.nyala.execution.memory.QuotaCharge;
 import io.nyala.execution.scan.FileTableAccess;
 import io.nyala.execution.spill.DiskLimit;
-import io.nyala.execution.spill.SpillConfig;
 import io.nyala.function.datetime.ZoneNames;
 import io.nyala.health.MembershipClient;
 import io.nyala.health.MembershipConfig;
@@ -50,19 +48,16 @@ import io.nyala.storage.derived.DerivedStore;
 import io.nyala.storage.disk.DiskWatchdog;
 import io.nyala.storage.local.DiskSet;
 import io.nyala.storage.local.LocalReplicas;
-import io.nyala.storage.local.ScratchDirectory;
 import io.nyala.storage.local.StorageDirectories;
 import io.nyala.storage.service.StorageService;
 import io.nyala.topic.Topic;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -136,11 +131,11 @@ final class WorkerNode implements Node {
                 settings.getValue(DaemonSetting.CATALOG_ADDRESSES)));
         externalTables = new ExternalTables(settings, disks);
         storage.setExternalFiles(externalTables.getFiles());
-        ExecutionConfig executionConfig = createExecutionConfig(settings, disks);
+        ExecutionConfig executionConfig = ExecutionSettings.createExecutionConfig(settings, disks);
         DerivedStore derivedStore = new DerivedStore(disks);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage, derivedStore)));
         membership.setPauseSupplier(
-                new PauseEstimator(engine::getReservedBytes, engine.getMemoryPool()::getReservedBytes));
+                new PauseEstimator(engine.getCapacity(), engine::getReservedBytes, engine.getMemoryPool()::getReservedBytes, PauseEstimator.CollectorSample::measureProcess));
         storage.startCompaction(new LocalWriteRunner(engine));
         coordinator = new Coordinator(
                 transport,
@@ -163,7 +158,7 @@ final class WorkerNode implements Node {
                         settings.findValue(DaemonSetting.AUTOMATIC_ROLLUP_SPACE)
                                 .orElse(Math.max(1, disks.getUsableBytes() / 20))));
         storage.startWatchdog(engine.getSpillWatchdog());
-        if (spillsToStorageDirectories(settings)) {
+        if (ExecutionSettings.spillsToStorageDirectories(settings)) {
             // A blocked disk fails only its own spill files while another one works.
             context.addResource(transport.getControlLoop().scheduleRepeating(DiskWatchdog.CHECK_INTERVAL, () -> {
                 if (disks.getWorkingDiskCount() > 1) {
@@ -447,54 +442,5 @@ final class WorkerNode implements Node {
                 settings.getValue(DaemonSetting.SCRUB_PERIOD),
                 settings.getValue(DaemonSetting.SCRUB_INTERVAL),
                 settings.getValue(DaemonSetting.COMPACTION_DELAY));
-    }
-
-    private static ExecutionConfig createExecutionConfig(Settings settings, DiskSet disks) {
-        ExecutionConfig defaults = ExecutionConfig.createDefault();
-        long memoryBytes = settings.findValue(DaemonSetting.QUERY_MEMORY).orElse(defaults.memoryLimitBytes());
-        if (memoryBytes > HeapBudget.getHeapBytes() / 10 * 8) {
-            throw new NyalaException(
-                    SqlState.CONFIG_FILE_ERROR,
-                    "query-memory must be at most 80%% of the Java heap of %d MiB"
-                            .formatted(HeapBudget.getHeapBytes() >> 20));
-        }
-        double queryFraction = (double) defaults.queryMemoryLimitBytes() / defaults.memoryLimitBytes();
-        return new ExecutionConfig(
-                settings.findValue(DaemonSetting.QUERY_THREADS).orElse(defaults.threadCount()),
-                memoryBytes,
-                (long) (memoryBytes * queryFraction),
-                createSpillConfig(settings, disks));
-    }
-
-    private static boolean spillsToStorageDirectories(Settings settings) {
-        return settings.findValue(DaemonSetting.SPILL_DIRECTORY).isEmpty()
-                && settings.findValue(DaemonSetting.STORAGE_DIRECTORIES).isPresent();
-    }
-
-    private static SpillConfig createSpillConfig(Settings settings, DiskSet disks) {
-        Optional<DiskLimit> limit =
-                settings.findValue(DaemonSetting.SPILL_LIMIT).map(DiskLimit::ofBytes);
-        long thresholdBytes = settings.findValue(DaemonSetting.SPILL_THRESHOLD).orElse(SpillConfig.NO_THRESHOLD);
-        int aggregationDivisor = settings.getValue(DaemonSetting.AGGREGATION_DIVISOR);
-        if (spillsToStorageDirectories(settings)) {
-            return new SpillConfig(
-                    () -> disks.chooseScratchDirectory("spill"),
-                    limit.orElse(new DiskLimit(() -> disks.getUsableBytes() / 2)),
-                    thresholdBytes,
-                    aggregationDivisor);
-        }
-        Path directory = settings.findValue(DaemonSetting.SPILL_DIRECTORY)
-                .orElse(settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("spill"));
-        try {
-            DiskLimit defaultLimit = DiskLimit.ofFreeSpace(Files.createDirectories(directory), 2);
-            return new SpillConfig(
-                    () -> new ScratchDirectory(directory),
-                    limit.orElse(defaultLimit),
-                    thresholdBytes,
-                    aggregationDivisor);
-        } catch (IOException e) {
-            throw new NyalaException(
-                    SqlState.CONFIG_FILE_ERROR, "cannot use spill-directory " + directory + ": " + e, e);
-        }
     }
 }

@@ -51,6 +51,44 @@ class LauncherScriptTest {
         assertThat(Long.parseLong(flags.get("MaxHeapSize")) >> 20).isBetween(limitMib * 59 / 100, limitMib * 61 / 100);
     }
 
+    /** OMP_NUM_THREADS sets the result of nproc. */
+    @ParameterizedTest
+    @CsvSource({
+        "-XX:MaxRAM=256g, 64, 153, false",
+        "-XX:MaxRAM=256g, 16, 48, false",
+        "-XX:MaxRAM=256g, 8, 29, true",
+        "-XX:MaxRAM=64g, 64, 29, true",
+        "-XX:MaxRAM=64g -Xmx32g, 4, 32, false",
+        "-XX:MaxRAM=256g -Xmx31g, 64, 31, true"
+    })
+    void aLargeMachineGetsALargeHeapAndItsOwnAotCache(
+            String javaOptions, String processorCount, long heapGib, boolean isCompressed, @TempDir Path release)
+            throws IOException {
+        createRelease(release);
+        runCommand(
+                Map.of(),
+                "bash",
+                "-c",
+                "nyala_home=$(cd $0; pwd -P); source $0/bin/lib.sh; find_build; touch $aot_cache $aot_cache-large",
+                release.toString());
+
+        Map<String, String> flags = parseFlags(runCommand(
+                Map.of(
+                        "NYALA_JAVA_OPTS",
+                        javaOptions + " -XX:+PrintFlagsFinal",
+                        "NYALA_AOT",
+                        "on",
+                        "OMP_NUM_THREADS",
+                        processorCount),
+                release + "/bin/nyala",
+                "worker",
+                "--help"));
+
+        assertThat(Long.parseLong(flags.get("MaxHeapSize")) >> 30).isEqualTo(heapGib);
+        assertThat(flags).containsEntry("UseCompressedOops", Boolean.toString(isCompressed));
+        assertThat(flags.get("AOTCache")).endsWith(isCompressed ? ".aot" : ".aot-large");
+    }
+
     @Test
     void aWorkerLoadsNoMachineCodeFromTheAotCache(@TempDir Path release) throws IOException {
         createRelease(release);
@@ -66,8 +104,11 @@ class LauncherScriptTest {
     }
 
     private static Map<String, String> readWorkerFlags(Path release, String javaOptions) throws IOException {
-        return runWorkerHelp(release, javaOptions + " -XX:+PrintFlagsFinal")
-                .lines()
+        return parseFlags(runWorkerHelp(release, javaOptions + " -XX:+PrintFlagsFinal"));
+    }
+
+    private static Map<String, String> parseFlags(String output) {
+        return output.lines()
                 .map(line -> line.strip().split(" +", -1))
                 .filter(words -> words.length > 3 && words[2].equals("="))
                 .collect(Collectors.toMap(words -> words[1], words -> words[3]));
