@@ -147,6 +147,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The cost of a query during a backlog](backlog-cost.md)
 - [Admission without a central queue](admission.md)
 - [Equal shares for roles](fair-shares.md)
+- [Workers with many processors](large-workers.md)
 - [The path of a small query on a mostly idle coordinator](small-query-path.md)
 - [When methods reach C1 and C2](compiler-tiers.md)
 - [A query's cost outside its operators](fixed-costs.md)

@@ -40,7 +40,8 @@ public final class PauseEstimator implements IntSupplier {
         public static CollectorSample measureProcess() {
             return new CollectorSample(
                     ManagementFactory.getMemoryPoolMXBeans().stream()
-                            .filter(pool -> pool.getName().contains("Eden") || pool.getName().contains("Survivor"))
+                            .filter(pool -> pool.getName().contains("Eden")
+                                    || pool.getName().contains("Survivor"))
                             .mapToLong(pool -> pool.getUsage().getCommitted())
                             .sum(),
                     ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -90,8 +91,7 @@ public final class PauseEstimator implements IntSupplier {
                 Math.max(youngBytes * COPYING_MILLIS_PER_GIB, reservedBytes.getAsLong() * MARKING_MILLIS_PER_GIB) >> 30;
         // The upper bound keeps a freeze during a collection from delaying the detection of the next one.
         return (int) Math.clamp(
-                MEASURED_PAUSE_FACTOR * measuredPauseMillis,
-                (double) oneThreadMillis / collectorThreadCount,
-                (double) oneThreadMillis);
+                MEASURED_PAUSE_FACTOR * measuredPauseMillis, (double) oneThreadMillis / collectorThreadCount, (double)
+                        oneThreadMillis);
     }
 }

@@ -31,7 +31,10 @@ final class ExecutionSettings {
         }
         double queryFraction = (double) defaults.queryMemoryLimitBytes() / defaults.memoryLimitBytes();
         return new ExecutionConfig(
-                new WorkerCapacity(settings.findValue(DaemonSetting.QUERY_THREADS).orElse(defaults.threadCount()), memoryBytes, disks.getDisks().size()),
+                new WorkerCapacity(
+                        settings.findValue(DaemonSetting.QUERY_THREADS).orElse(defaults.threadCount()),
+                        memoryBytes,
+                        disks.getDisks().size()),
                 (long) (memoryBytes * queryFraction),
                 createSpillConfig(settings, disks));
     }

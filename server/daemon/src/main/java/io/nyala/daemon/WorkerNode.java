@@ -134,8 +134,11 @@ final class WorkerNode implements Node {
         ExecutionConfig executionConfig = ExecutionSettings.createExecutionConfig(settings, disks);
         DerivedStore derivedStore = new DerivedStore(disks);
         engine = context.addResource(new ExecutionEngine(executionConfig, new FileTableAccess(storage, derivedStore)));
-        membership.setPauseSupplier(
-                new PauseEstimator(engine.getCapacity(), engine::getReservedBytes, engine.getMemoryPool()::getReservedBytes, PauseEstimator.CollectorSample::measureProcess));
+        membership.setPauseSupplier(new PauseEstimator(
+                engine.getCapacity(),
+                engine::getReservedBytes,
+                engine.getMemoryPool()::getReservedBytes,
+                PauseEstimator.CollectorSample::measureProcess));
         storage.startCompaction(new LocalWriteRunner(engine));
         coordinator = new Coordinator(
                 transport,
