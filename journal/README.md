@@ -187,7 +187,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Web analytics and sensor queries beside DuckDB](untuned-suites.md)
 - [What the correctness fixes cost on the freight workload](cost-of-correctness-fixes.md)
 - [Testing the fleet's scale on one machine](slices.md)
-- [Cheap runs on separate machines](fleet-runs.md)
+- [Cheap runs on separate machines](deployment-scripts.md)
 - [The market suite, and the operators that it exposed](market-suite.md)
 - [Three batches of new queries](unseen-queries.md)
 - [Scale 10 on 250 machines](fleet-at-scale-10.md)
