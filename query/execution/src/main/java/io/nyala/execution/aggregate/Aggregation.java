@@ -48,6 +48,8 @@ public final class Aggregation implements SinkFactory {
 
     /** A step partitions this many batches of a full table, and so ends it long before the next one is full. */
     private static final int DRAINED_BATCHES_PER_STEP = 16;
+    /** While memory is scarce, one step partitions all of a hash table. */
+    private static final int SCARCE_BATCHES_PER_STEP = 64;
 
     private final AggregateLayout layout;
     private final PlanNodeContext context;
@@ -317,14 +319,13 @@ public final class Aggregation implements SinkFactory {
                 return;
             }
             boolean isMemoryScarce = context.getBufferBytes() < MIN_RETAINED_PARTITIONER_BYTES;
-            if (isMemoryScarce) {
-                flushInput();
-            }
+            int maxBatchCount = isMemoryScarce ? SCARCE_BATCHES_PER_STEP : DRAINED_BATCHES_PER_STEP;
+ if (isMemoryScarce) {
+ flushInput();
+ }
             statePartitioner = statePartitioner == null ? createPartitioner(true) : statePartitioner;
             for (int count = 0;
-                    !fullTables.isEmpty() && (isMemoryScarce || count < DRAINED_BATCHES_PER_STEP);
-                    count++) {
-                context.checkCancellation();
+                    !fullTables.isEmpty() && count < maxBatchCount; count++) {
                 Batch states = fullTables.element().getNextBatch();
                 if (states == null) {
                     fullTables.remove();

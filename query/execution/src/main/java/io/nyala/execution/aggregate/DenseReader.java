@@ -39,6 +39,9 @@ final class DenseReader implements SupplierSource.BatchSupplier {
     /** The group of the first used slot of each word of usedSlots. */
     private final int[] firstGroups;
 
+    /** The indexes of the words of usedSlots that are not 0. */
+    private final int[] usedWords;
+
     private final int[] chunkSlots = new int[WordPlane.BLOCK_SIZE];
     private final long[] chunkWords = new long[WordPlane.BLOCK_SIZE];
     private int[] codes = new int[0];
@@ -56,6 +59,7 @@ final class DenseReader implements SupplierSource.BatchSupplier {
         stateTypes = table.layout.getStateTypes();
         usedSlots = new long[(1 << table.keyLayout.slotBits()) / Long.SIZE];
         firstGroups = new int[usedSlots.length];
+ usedWords = new int[usedSlots.length];
         totals = new long[2 * folds.size()][];
         Arrays.fill(totals, 0, folds.size(), new long[0]);
         for (WordPlane plane : planes) {
@@ -132,10 +136,7 @@ final class DenseReader implements SupplierSource.BatchSupplier {
     /** Appends a group for each of usedSlots. */
     private void addGroups(int partition) {
         int firstGroup = groupCount;
-        for (int index = 0; index < usedSlots.length; index++) {
-            firstGroups[index] = groupCount;
-            groupCount += Long.bitCount(usedSlots[index]);
-        }
+        int wordCount = numberGroups();
         reserveGroups(groupCount + UNCONDITIONAL_CODE_COUNT);
         for (int index = 0; index < totals.length; index++) {
             long[] values = totals[index];
@@ -144,12 +145,31 @@ final class DenseReader implements SupplierSource.BatchSupplier {
                 Arrays.fill(values, firstGroup, groupCount, isExtreme ? WordField.NO_KEY : 0);
             }
         }
-        listCodes(partition << table.keyLayout.slotBits());
+        listCodes(partition << table.keyLayout.slotBits(), wordCount);
     }
 
-    private void listCodes(int firstCode) {
+    /** Fills usedWords and their firstGroups, and returns their count. */
+    private int numberGroups() {
+        long[] bits = usedSlots;
+        int[] indexes = usedWords;
+        int wordCount = 0;
+        for (int index = 0; index < bits.length; index++) {
+            indexes[wordCount] = index;
+            wordCount += (int) ((bits[index] | -bits[index]) >>> 63);
+        }
+        int group = groupCount;
+        for (int entry = 0; entry < wordCount; entry++) {
+            firstGroups[indexes[entry]] = group;
+            group += Long.bitCount(bits[indexes[entry]]);
+        }
+        groupCount = group;
+        return wordCount;
+    }
+
+    private void listCodes(int firstCode, int wordCount) {
         int[] groupCodes = codes;
-        for (int index = 0; index < usedSlots.length; index++) {
+        for (int entry = 0; entry < wordCount; entry++) {
+            int index = usedWords[entry];
             long bits = usedSlots[index];
             int base = firstCode + index * Long.SIZE;
             // Later words overwrite the excess. A constant count needs no branch.

@@ -48,7 +48,7 @@ final class PreAggregator implements AutoCloseable {
     private static final long MAX_DENSE_STATE_BYTES = 64 << 20;
     /** A DenseTable that holds all groups spares the step after it a hash table, which would be larger. */
     private static final long MAX_DENSE_RESULT_BYTES = 1 << 30;
-    /** A DenseTable that has rejected a batch before it had this many rows is not followed by another. */
+    /** This many rows repay a conversion. A DenseTable that ends with fewer is not followed by another. */
     private static final int MIN_DENSE_ROW_COUNT = 256 * 1024;
 
     /** One batch of sparse keys adds half as much to a bitmap. */
@@ -77,7 +77,8 @@ final class PreAggregator implements AutoCloseable {
     private final DenseTableFactory denseTables;
     private final long maxRetainedBytes;
     private Mode mode = Mode.GROWING_TABLE;
-    private long rowCountUntilRetry;
+    private long inputRowCount;
+ private long rowCountUntilRetry;
     private @Nullable GroupAggregator aggregator;
     private long aggregatedRowCount;
     private @Nullable CycleDetector cycleDetector;
@@ -110,7 +111,8 @@ final class PreAggregator implements AutoCloseable {
             aggregatedRowCount += hasRejectedBatch ? 0 : batch.rowCount();
             return hasRejectedBatch ? batch : Batches.EMPTY;
         }
-        rowCountUntilRetry -= batch.rowCount();
+        inputRowCount += batch.rowCount();
+ rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
             mode = mode != Mode.GROWING_TABLE && (rowCountUntilRetry < 0 || detectCycle(batch))
                     ? Mode.LARGE_TABLE
@@ -133,10 +135,17 @@ final class PreAggregator implements AutoCloseable {
 
     /** Returns the states of the table and drops it, if it is full or ineffective. */
     SupplierSource.@Nullable BatchSupplier drainFullTable() {
-        tryConvertToDenseTable();
         if (denseTable == null) {
-            GroupAggregator table = takeFullTable();
-            return table == null ? null : table.drainStates();
+            GroupAggregator fullTable = takeFullTable();
+            if (fullTable == null) {
+                aggregator = aggregator != null && isConversionDue(aggregator) && tryConvertTable(aggregator) ? null : aggregator;
+            } else if (!tryConvertTable(fullTable)) {
+                if (mode == Mode.BYPASS) {
+                    context.addToCounter("pre-aggregation bypasses", 1);
+                }
+                return fullTable.drainStates();
+            }
+            return null;
         }
         if (!hasRejectedBatch && denseTable.getRetainedBytes() < getMaxDenseBytes()) {
             return null;
@@ -163,16 +172,23 @@ final class PreAggregator implements AutoCloseable {
         return table;
     }
 
-    private void tryConvertToDenseTable() {
-        if (mayUseDenseTable
-                && aggregator != null
-                && aggregator.getGroupCount() >= context.scaleAggregationCount(SAMPLE_GROUP_COUNT)) {
-            boolean isPromising = isEffective((double) denseGroupCount.get() / (double) denseRowCount)
-                    && getMaxDenseBytes() >= MIN_DENSE_LIMIT_BYTES;
-            denseTable = isPromising ? denseTables.tryConvertTable(aggregator) : null;
-            mayUseDenseTable = denseTable != null;
-            aggregator = mayUseDenseTable ? null : aggregator;
+    /** A small input would not repay the conversion, unless the misses of a frozen table would start the hash partitions. */
+    private boolean isConversionDue(GroupAggregator table) {
+        return inputRowCount >= context.scaleAggregationCount(MIN_DENSE_ROW_COUNT)
+                || (table.isFrozen() && !layout.emitsStates());
+    }
+
+    /** Moves the groups of table to a new denseTable and closes table, if that is possible and likely to gain. */
+    private boolean tryConvertTable(GroupAggregator table) {
+        if (!mayUseDenseTable || table.getGroupCount() < context.scaleAggregationCount(SAMPLE_GROUP_COUNT)) {
+            return false;
         }
+        boolean isPromising = isEffective((double) denseGroupCount.get() / (double) denseRowCount)
+                && getMaxDenseBytes() >= MIN_DENSE_LIMIT_BYTES;
+        denseTable = isPromising ? denseTables.tryConvertTable(table) : null;
+        mayUseDenseTable = denseTable != null;
+        mode = mayUseDenseTable ? Mode.GROWING_TABLE : mode;
+        return mayUseDenseTable;
     }
 
     private @Nullable GroupAggregator takeFullTable() {
@@ -313,9 +329,6 @@ final class PreAggregator implements AutoCloseable {
         mode = newMode;
         rowCountUntilRetry = context.scaleAggregationCount(
                 newMode == Mode.FREQUENT_KEYS ? FREQUENT_KEYS_ROW_COUNT : RETRY_INTERVAL_ROW_COUNT);
-        if (newMode == Mode.BYPASS) {
-            context.addToCounter("pre-aggregation bypasses", 1);
-        }
     }
 
     private long getMaxRetainedBytes() {

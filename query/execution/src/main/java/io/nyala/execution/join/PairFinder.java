@@ -36,7 +36,7 @@ final class PairFinder {
 
     private final boolean needsOnePairPerBuildRow;
 
-    /** The pairs of the last findPairs. Each call allocates new arrays, so outputs may retain them. */
+    /** The pairs of the last findPairs. Outputs may retain buildRows, but not probeRows. */
     int[] probeRows = new int[0];
 
     int[] buildRows = new int[0];
@@ -125,7 +125,7 @@ final class PairFinder {
         if (nullableKey != null && Batches.getValues(nullableKey).nulls() == null) {
             return;
         }
-        activeProbeRows = new int[batch.rowCount()];
+        activeProbeRows = activeProbeRows.length < batch.rowCount() ? new int[batch.rowCount()] : activeProbeRows;
         activeBuildRows = new int[batch.rowCount()];
         activeCount = pass == JoinTable.MATCH_PASS
                 ? matchProbe.findMatches(keys, batch.rowCount(), activeProbeRows, activeBuildRows)
