@@ -320,12 +320,11 @@ public final class Aggregation implements SinkFactory {
             }
             boolean isMemoryScarce = context.getBufferBytes() < MIN_RETAINED_PARTITIONER_BYTES;
             int maxBatchCount = isMemoryScarce ? SCARCE_BATCHES_PER_STEP : DRAINED_BATCHES_PER_STEP;
- if (isMemoryScarce) {
- flushInput();
- }
+            if (isMemoryScarce) {
+                flushInput();
+            }
             statePartitioner = statePartitioner == null ? createPartitioner(true) : statePartitioner;
-            for (int count = 0;
-                    !fullTables.isEmpty() && count < maxBatchCount; count++) {
+            for (int count = 0; !fullTables.isEmpty() && count < maxBatchCount; count++) {
                 Batch states = fullTables.element().getNextBatch();
                 if (states == null) {
                     fullTables.remove();

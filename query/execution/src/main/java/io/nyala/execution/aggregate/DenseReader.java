@@ -59,7 +59,7 @@ final class DenseReader implements SupplierSource.BatchSupplier {
         stateTypes = table.layout.getStateTypes();
         usedSlots = new long[(1 << table.keyLayout.slotBits()) / Long.SIZE];
         firstGroups = new int[usedSlots.length];
- usedWords = new int[usedSlots.length];
+        usedWords = new int[usedSlots.length];
         totals = new long[2 * folds.size()][];
         Arrays.fill(totals, 0, folds.size(), new long[0]);
         for (WordPlane plane : planes) {

@@ -78,7 +78,7 @@ final class PreAggregator implements AutoCloseable {
     private final long maxRetainedBytes;
     private Mode mode = Mode.GROWING_TABLE;
     private long inputRowCount;
- private long rowCountUntilRetry;
+    private long rowCountUntilRetry;
     private @Nullable GroupAggregator aggregator;
     private long aggregatedRowCount;
     private @Nullable CycleDetector cycleDetector;
@@ -112,7 +112,7 @@ final class PreAggregator implements AutoCloseable {
             return hasRejectedBatch ? batch : Batches.EMPTY;
         }
         inputRowCount += batch.rowCount();
- rowCountUntilRetry -= batch.rowCount();
+        rowCountUntilRetry -= batch.rowCount();
         if (aggregator == null) {
             mode = mode != Mode.GROWING_TABLE && (rowCountUntilRetry < 0 || detectCycle(batch))
                     ? Mode.LARGE_TABLE
@@ -138,7 +138,9 @@ final class PreAggregator implements AutoCloseable {
         if (denseTable == null) {
             GroupAggregator fullTable = takeFullTable();
             if (fullTable == null) {
-                aggregator = aggregator != null && isConversionDue(aggregator) && tryConvertTable(aggregator) ? null : aggregator;
+                aggregator = aggregator != null && isConversionDue(aggregator) && tryConvertTable(aggregator)
+                        ? null
+                        : aggregator;
             } else if (!tryConvertTable(fullTable)) {
                 if (mode == Mode.BYPASS) {
                     context.addToCounter("pre-aggregation bypasses", 1);

@@ -47,7 +47,7 @@ class DenseAggregationTest {
         int trialCount = 150;
         for (int seed = 0; seed < trialCount; seed++) {
             Random random = new Random(seed * 7919L + divisor);
-            int rowCount = 1 + random.nextInt(random.nextBoolean() ? 3000 : 40_000);
+            int rowCount = 1 + random.nextInt(random.nextBoolean() ? 3_000_000 / divisor : 40_000);
             List<Generator> generators = new ArrayList<>();
             for (int count = random.nextInt(3); count > 0; count--) {
                 generators.add(createMinorKey(rowCount, random));
