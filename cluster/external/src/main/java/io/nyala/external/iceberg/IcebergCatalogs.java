@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
@@ -48,12 +49,12 @@ public final class IcebergCatalogs implements AutoCloseable {
             "rest-metrics-reporting-enabled", "false",
             "token-refresh-enabled", "false");
 
-    private final ObjectStores stores;
+    private final Supplier<ObjectStores> storeSupplier;
     private final Map<String, RESTSessionCatalog> catalogsByName = new ConcurrentHashMap<>();
     private volatile boolean isClosed;
 
-    public IcebergCatalogs(ObjectStores stores) {
-        this.stores = stores;
+    public IcebergCatalogs(Supplier<ObjectStores> storeSupplier) {
+        this.storeSupplier = storeSupplier;
     }
 
     @Override
@@ -91,6 +92,7 @@ public final class IcebergCatalogs implements AutoCloseable {
                             .operations()
                             .current());
         }
+        ObjectStores stores = storeSupplier.get();
         String location = (definition.namesMetadataFile()
                         ? definition.getLocation()
                         : findHintedFile(stores, definition.getLocation()))
@@ -173,6 +175,7 @@ public final class IcebergCatalogs implements AutoCloseable {
     }
 
     private RESTSessionCatalog createCatalog(String name) {
+        ObjectStores stores = storeSupplier.get();
         String keyPrefix = "catalog." + name + ".";
         Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
         properties.putAll(stores.getConnections().readSection(keyPrefix));

@@ -32,7 +32,7 @@ public record ExternalCommand(Statement.External statement) implements Command {
 
     static IcebergCatalogs openCatalogs(StatementContext context) {
         return new IcebergCatalogs(
-                Objects.requireNonNull(context.getSession().getServices().externalFiles())
+                () -> Objects.requireNonNull(context.getSession().getServices().externalFiles())
                         .getStores());
     }
 
