@@ -31,7 +31,7 @@ One worker's files of `quarter` at scale 4, 848 MB, on four cores of a machine w
 | And the parallel collector with huge pages | 6.8, 6.9, 7.8 | 22.8, 22.3, 24.6 |
 
 So the generator gained 15%, and the collector nothing certain. **We had guessed that the generator was the cost.** A worker of `quarter` without old days takes 16 s and 51 processor seconds, and one of `fleet` 22 s and 75.
-Packing two releases, mostly their two trainings, takes about 400 processor seconds. Training was therefore the larger part of a machine's work. The new time on separate machines is not measured yet.
+`pack` took 260 processor seconds with one release and 394 with two, so a training takes about 130. It was therefore the larger part of a machine's work. The new time on separate machines is not measured yet.
 
 ## The import
 
