@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class FenceDelegates {
     private static final int MIN_WORKER_COUNT = 32;
     private static final int DELEGATE_COUNT = 6;
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(30);
 
     /** Per processor of a witness. On a tunnelled network, these take about an eighth of it. */
     private static final double MAX_POLLS_PER_SECOND = 400;
+
+    /** The rounds of all delegates together stay below this share of MAX_POLLS_PER_SECOND. */
+    private static final double ROUND_RATE_SHARE = 0.5;
 
     /** Delegation ends only below this share of MAX_POLLS_PER_SECOND, so that coordinators do not alternate. */
     private static final double END_RATE_SHARE = 0.5;
@@ -32,6 +34,7 @@ final class FenceDelegates {
 
     private final ControlLoop controlLoop;
     private final double maxPollsPerSecond;
+    private final long roundIntervalNanos;
     private double pollsPerSecond;
     private long lastPollNanos;
     private boolean isDelegating;
@@ -42,6 +45,7 @@ final class FenceDelegates {
     FenceDelegates(ControlLoop controlLoop, String localName, int processorCount) {
         this.controlLoop = controlLoop;
         maxPollsPerSecond = MAX_POLLS_PER_SECOND * processorCount;
+        roundIntervalNanos = (long) (1e9 * DELEGATE_COUNT / (ROUND_RATE_SHARE * maxPollsPerSecond));
         lastPollNanos = controlLoop.getNanos();
         lastRoundNanos = lastPollNanos;
         nextDelegateIndex = localName.hashCode();
@@ -76,13 +80,13 @@ final class FenceDelegates {
                 .findFirst();
     }
 
-    /** Returns the result of a call of roundStarter that begins after this call. Calls are ROUND_INTERVAL apart. */
+    /** Returns the result of a call of roundStarter that begins after this call. Calls are roundIntervalNanos apart. */
     CompletableFuture<MetadataSnapshot> joinNextRound(Supplier<CompletableFuture<MetadataSnapshot>> roundStarter) {
         controlLoop.checkInLoop();
         if (nextRoundResult == null) {
             CompletableFuture<Void> start = new CompletableFuture<>();
             nextRoundResult = start.thenCompose(_ -> roundStarter.get());
-            long delayNanos = Math.max(0, lastRoundNanos + ROUND_INTERVAL.toNanos() - controlLoop.getNanos());
+            long delayNanos = Math.max(0, lastRoundNanos + roundIntervalNanos - controlLoop.getNanos());
             controlLoop.schedule(Duration.ofNanos(delayNanos), () -> {
                 nextRoundResult = null;
                 lastRoundNanos = controlLoop.getNanos();

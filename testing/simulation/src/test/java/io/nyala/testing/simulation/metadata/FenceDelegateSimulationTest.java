@@ -8,6 +8,7 @@ import io.nyala.metadata.protocol.MetadataMessages;
 import io.nyala.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 class FenceDelegateSimulationTest {
@@ -25,6 +26,10 @@ class FenceDelegateSimulationTest {
 
         assertThat(workload.readCount).isEqualTo(READS_PER_SECOND * READ_DURATION.toSeconds());
         assertThat(workload.failedReadCount).isZero();
+        assertFewPolls(cluster, workload);
+    }
+
+    private static void assertFewPolls(MetadataCluster cluster, FenceWorkload workload) {
         int pollBytes = RpcTransport.FRAME_HEADER_BYTES
                 + UInt64Value.of(cluster.getService("worker-0").getSnapshot().getVersion())
                         .getSerializedSize();
@@ -32,6 +37,29 @@ class FenceDelegateSimulationTest {
                 .allSatisfy(name -> assertThat(
                                 cluster.network.getProcess(name).getReceivedBytes(MetadataMessages.POLL_WITNESS))
                         .isLessThan(workload.readCount / 4L * pollBytes));
+    }
+
+    /** In simulated time, with a mean round trip of about 2 ms. */
+    @Test
+    void delegatedReadsOnFourProcessorsTakeUnder10MillisAndBoundThePolls() {
+        MetadataCluster cluster = new MetadataCluster(1, 3, WORKER_COUNT, FenceRule.ALL, 4);
+        FenceWorkload workload = new FenceWorkload(cluster);
+        scheduleReads(cluster, workload, 4 * READS_PER_SECOND, READ_DURATION);
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+        LongSummaryStatistics latencies = new LongSummaryStatistics();
+        for (int index = 0; index < 400; index++) {
+            long startNanos = cluster.simulator.getNanos();
+            cluster.getService(cluster.simulator.chooseElement(cluster.getWorkerNames()))
+                    .getFencedSnapshot(0, false)
+                    .thenRun(() -> latencies.accept(cluster.simulator.getNanos() - startNanos));
+            cluster.simulator.runFor(Duration.ofMillis(7));
+        }
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+
+        assertThat(sumDelegatedBytes(cluster)).isPositive();
+        assertThat(latencies.getCount()).isEqualTo(400);
+        assertThat(latencies.getAverage()).isLessThan(10e6);
+        assertFewPolls(cluster, workload);
     }
 
     @Test

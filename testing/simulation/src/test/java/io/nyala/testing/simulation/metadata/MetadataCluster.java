@@ -36,12 +36,19 @@ final class MetadataCluster {
     private final Map<String, WorkerMetadataService> services = new TreeMap<>();
 
     /** Returns once every worker has caught up and the witness set is complete. */
+    private final int processorCount;
+
     MetadataCluster(long seed, int workerCount, Set<FenceRule> rules) {
         this(seed, 3, workerCount, rules);
     }
 
     MetadataCluster(long seed, int replicaCount, int workerCount, Set<FenceRule> rules) {
+        this(seed, replicaCount, workerCount, rules, 1);
+    }
+
+    MetadataCluster(long seed, int replicaCount, int workerCount, Set<FenceRule> rules, int processorCount) {
         this.rules = rules;
+        this.processorCount = processorCount;
         simulator = new Simulator(seed);
         network = new SimulatedNetwork(simulator);
         membership = new MembershipCluster(network, workerCount, FailureDetectorConfig.DEFAULT, true);
@@ -85,7 +92,7 @@ final class MetadataCluster {
                             catalog.addresses,
                             process,
                             client,
-                            new MetadataRuntime(getDisk(name), process, process, 1, simulator.getRandom(), rules)));
+                            new MetadataRuntime(getDisk(name), process, process, processorCount, simulator.getRandom(), rules)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
