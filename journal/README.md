@@ -146,6 +146,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Why single workers' queues jumped while the fleet was half idle](load-oscillation.md)
 - [The cost of a query during a backlog](backlog-cost.md)
 - [Admission without a central queue](admission.md)
+- [Admission by memory alone, and the first steps toward one scheduling scheme](admission-by-memory.md)
 - [Equal shares for roles](fair-shares.md)
 - [Workers with many processors](large-workers.md)
 - [The path of a small query on a mostly idle coordinator](small-query-path.md)

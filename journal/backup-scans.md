@@ -69,3 +69,35 @@ neighbours, which became late in turn. The budgets were no limit: 120 full bucke
 Letting the load fall at once was **a wrong guess**: a weak worker looked idle, was filled again, and its load swung between 96 and
 3,000. The slow decay is the only memory of such a worker, so it stays. The price stays too. Second attempts rose from 10 to 400
 in those runs, so a busy cluster now starts them only for flagged workers.
+
+## One rule without a price
+
+With the n-th group at n squared, the budget bought about three groups, for the first late workers. A refused group used up one of a worker's two tries. And on three workers, a join that is slow everywhere took three times its processor time.
+
+- The last tenth is late at 1.3 times the median plus 3 ms, whatever the load. Further deadlines follow at doubling intervals, without a limit. Three times the median, once half have delivered, stays for faults of more than a tenth.
+- A worker that is pending or backlogged is excluded as a target, not merely avoided. **The first version** took a worker for healthy once its own backups had finished; the simulation found that.
+- Each deadline probes the worker. If it has had half a processor and used twice its peers' time, the rows are the cause: its group is cancelled at the next deadline, and no second attempt starts.
+  A worker with cold code looks the same, so it gets one group and no second attempt.
+- A model of the fleet had no budget at all. We kept a linear one of 5% instead of 15%, because on six workers the last one is a fifth of the work. A group costs its estimate, or the late worker's measured time if that is more. A silent worker's group is free, so slow workers cannot use up the remedy for a frozen one.
+
+Comparing processor time with elapsed time alone was rejected: a worker with a quarter of four processors would count as healthy.
+
+| | Before | After |
+|---|---|---|
+| The real supervisors in simulated time, 100 workers of which 9 or 20 are very slow | 2,003 ms | Under 100 ms |
+| A join whose rows are all in one part, three workers on four shared cores, eight runs: processor time over elapsed time | 2.4 to 2.7 in the four runs with backups | 1.00 to 1.02 in the five with backups |
+| Its highest processor time over its lowest | 3.4 | 1.6, from the machine's load |
+
+Twenty workers on four shared cores summed 200 files, one query at a time, with every answer checked. A query used about 14. Then five workers were stopped for 120 of every 240 ms. Three alternating runs of about 100 queries; the third before the change shared its cores with a test.
+
+| | Before | After |
+|---|---|---|
+| Healthy: p50, ms | 40, 39, 46 | 37, 35, 39 |
+| Healthy: backup scans per query | 0, 0, 0.13 | 0.24, 0.37, 0.09 |
+| Healthy: reported processor time per query, ms | 46.0, 48.1, 48.6 | 46.2, 45.4, 46.7 |
+| Stopped: mean, ms | 66, 61, 95 | 63, 60, 67 |
+| Stopped: p90, ms | 159, 81, 180 | 87, 78, 164 |
+| Stopped: backup scans per query | 3.7, 3.3, 4.1 | 4.1, 4.0, 5.2 |
+
+**That shows no gain beyond the noise,** and no measurable repeated work while healthy. With so few late workers the old price was rarely the limit. The gain for wide queries, and whether loads that are seconds old prevent the collapse above, need a fleet.
+The supervisor still ticks first at 15 ms and then every 5 ms or more, which delays the shortest deadlines.

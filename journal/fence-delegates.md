@@ -25,3 +25,15 @@ worker supplied it. The coordinator checks stability itself, as before. After an
 Delegation costs a second round trip and up to 30 ms, so only a busy cluster of at least 32 workers uses it. A witness that gets over 400 polls a second and processor says so in its replies,
 and a delegate does until the cluster's rate is below half of that. **A first version** let each coordinator take its own arrivals as a sample of the cluster's. One fast session then looked like
 a busy cluster, and large machines delegated without need.
+
+## The interval follows the processors
+
+On 250 workers with four cores, the fence took 23 ms in the live mix, of which 15 ms was the wait for the next round. Delegation began at a rate per processor, but the interval was that of one processor. It is now 30 ms divided by the processors. No rule of the fence changes.
+
+| Interval on four processors | Mean fence at 6,000 reads/s, in simulated time with round trips of about 2 ms | Polls a second per witness |
+|---|--:|--:|
+| 30 ms | 19.4 ms | 200 |
+| **7.5 ms** | 7.9 ms | 800 |
+| 5 ms | 6.9 ms | 1,200, which exceeded the test's bound of a quarter of the reads |
+
+Polling three of the five witnesses would allow 5 ms, but needs a timer for a silent one. It was not built. The fleet's round trip is 3 ms, so we expect about 11 ms there; that was not measured.

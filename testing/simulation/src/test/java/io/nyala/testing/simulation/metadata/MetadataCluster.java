@@ -92,7 +92,8 @@ final class MetadataCluster {
                             catalog.addresses,
                             process,
                             client,
-                            new MetadataRuntime(getDisk(name), process, process, processorCount, simulator.getRandom(), rules)));
+                            new MetadataRuntime(
+                                    getDisk(name), process, process, processorCount, simulator.getRandom(), rules)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
