@@ -1,36 +1,10 @@
 // Drives the web page in Chromium. WebPageTest starts the cluster and passes its addresses in the environment.
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { awaitText, openMockedPage, openPage } from "./pages.js";
 
-const { CHROMIUM, WORKER_URL, CATALOG_URL, ADMIN_PASSWORD, SCREENSHOT_DIRECTORY, CATALOG_PID } = process.env;
+const { WORKER_URL, CATALOG_URL, ADMIN_PASSWORD, CATALOG_PID } = process.env;
 const hasBackupScans = process.env.BACKUP_SCAN_COUNT !== "0";
-const browser = await chromium.launch({ executablePath: CHROMIUM });
-after(() => browser.close());
-
-/** Fails the test on a script error, and on any request to another origin. */
-async function openPage(context, url, user, password) {
-  const page = await browser.newPage({ viewport: { width: 1280, height: 900 }, ignoreHTTPSErrors: true });
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("request", (request) => request.url().startsWith(new URL(url).origin) || problems.push(request.url()));
-  context.after(async () => {
-    await page.close();
-    assert.deepEqual(problems, []);
-  });
-  await page.goto(url);
-  await page.getByLabel("User").fill(user);
-  await page.getByLabel("Password").fill(password);
-  await page.getByRole("button", { name: "Log in" }).click();
-  return page;
-}
-
-async function awaitText(page, text, screenshotName) {
-  await page.getByText(text).first().waitFor();
-  if (screenshotName) {
-    await page.screenshot({ path: `${SCREENSHOT_DIRECTORY}/${screenshotName}.png`, fullPage: true });
-  }
-}
 
 test("a wrong password shows an error and no data", async (context) => {
   const page = await openPage(context, WORKER_URL, "admin", "wrong");
@@ -183,17 +157,6 @@ test("a table shows its columns, replication and partitions", async (context) =>
   assert.match(await page.locator("#content").textContent(), /Partitions12/);
   assert.equal(await page.getByRole("cell", { name: "bigint" }).count(), 2);
 });
-
-/** Replaces the answers of the worker to requests for pageName by results of createAnswer. */
-async function openMockedPage(context, hash, pageName, createAnswer) {
-  const page = await openPage(context, WORKER_URL, "admin", ADMIN_PASSWORD);
-  await awaitText(page, "3 of 3");
-  await page.route("**/api/page", (route) =>
-    route.request().postDataJSON().page === pageName ? route.fulfill(createAnswer()) : route.fallback(),
-  );
-  await page.goto(WORKER_URL + hash);
-  return page;
-}
 
 test("files at risk have the time of their count, and a system log has no link", async (context) => {
   const files = { live_replica_count: 2, file_count: 7, size_bytes: 9 };

@@ -5,6 +5,7 @@ import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
 import io.nyala.execution.ExecutionStatistics;
 import io.nyala.execution.ExecutionStatistics.FragmentStatistics;
+import io.nyala.execution.ExecutionStatistics.OperatorStatistics;
 import io.nyala.execution.QueryHandle;
 import io.nyala.execution.cache.AggregateCache;
 import io.nyala.execution.compile.FragmentAssignment;
@@ -194,6 +195,7 @@ final class HostedAttempt implements StreamListener {
         }
         // The coordinator sums the spilled bytes from the counters of the operators.
         boolean includesCounters = isProfiled || statistics.getSpilledBytes() > 0;
+        double cpuShare = computeCpuShare(statistics);
         int finishedScanCount = 0;
         for (FragmentStatistics fragment : statistics.fragments()) {
             result.setInstanceCount(result.getInstanceCount() + fragment.instanceCount());
@@ -202,7 +204,7 @@ final class HostedAttempt implements StreamListener {
                 finishedScanCount++;
                 result.setScanEndNanos(Math.max(result.getScanEndNanos(), setupNanos + fragment.endNanos()));
             }
-            result.addFragments(createProfile(fragment, includesCounters));
+            result.addFragments(createProfile(fragment, includesCounters, cpuShare));
         }
         return result.setAreScansFinished(finishedScanCount == scanningFragmentIds.cardinality())
                 .build();
@@ -319,6 +321,10 @@ final class HostedAttempt implements StreamListener {
     private void failAttempt(Failure failure) {
         if (markEnded()) {
             reporter.accept(createReport().setFailure(failure).build());
+            // Only after the failure, since statistics alone report success. Those of a backup scan always do.
+            if (backupId == 0) {
+                requestStatistics();
+            }
         }
         releaseResources();
     }
@@ -368,8 +374,19 @@ final class HostedAttempt implements StreamListener {
                 .setBackupId(backupId);
     }
 
+    /** Operators measure elapsed time, which includes the time in which their thread was preempted or paused. */
+    private static double computeCpuShare(ExecutionStatistics statistics) {
+        long elapsedNanos = 0;
+        for (FragmentStatistics fragment : statistics.fragments()) {
+            for (OperatorStatistics operator : fragment.operators()) {
+                elapsedNanos += operator.cpuNanos();
+            }
+        }
+        return elapsedNanos <= statistics.cpuNanos() ? 1 : (double) statistics.cpuNanos() / elapsedNanos;
+    }
+
     @GuardedBy("this")
-    private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesCounters) {
+    private FragmentProfile createProfile(FragmentStatistics fragment, boolean includesCounters, double cpuShare) {
         FragmentProfile.Builder profile = FragmentProfile.newBuilder()
                 .setFragmentId(fragment.fragmentId())
                 .setInstanceCount(fragment.instanceCount())
@@ -380,7 +397,7 @@ final class HostedAttempt implements StreamListener {
                 .forEach(operator -> profile.addOperatorsBuilder()
                         .setRowCount(operator.outputRowCount())
                         .setByteCount(operator.outputBytes())
-                        .setCpuNanos(operator.cpuNanos())
+                        .setCpuNanos((long) ((double) operator.cpuNanos() * cpuShare))
                         .putAllCounters(includesCounters ? operator.counters() : Map.of()));
         return profile.build();
     }

@@ -101,7 +101,7 @@ class HostedAttemptTest {
         finishExecution();
         simulator.runFor(Duration.ofSeconds(1));
 
-        assertThat(reports).singleElement().matches(NodeReport::hasFailure);
+        assertFailureThenStatistics();
         assertThat(inbox.isFinished()).isFalse();
     }
 
@@ -132,7 +132,7 @@ class HostedAttemptTest {
         startAttempt("peer", () -> {});
 
         assertThat(startedFragments).isEmpty();
-        assertThat(reports).singleElement().matches(NodeReport::hasFailure);
+        assertFailureThenStatistics();
     }
 
     @Test
@@ -203,6 +203,19 @@ class HostedAttemptTest {
                 return new ExecutionStatistics(cpuNanos, 0, 0, 0, 0, List.of());
             }
         };
+    }
+
+    /** Statistics that came first would report a success. */
+    private void assertFailureThenStatistics() {
+        assertThat(reports)
+                .satisfiesExactly(
+                        report -> assertThat(report).matches(first -> first.hasFailure() && !first.hasStatistics()),
+                        report -> assertThat(
+                                        report.toBuilder().clearStatistics().build())
+                                .isNotEqualTo(report)
+                                .isEqualTo(reports.getFirst().toBuilder()
+                                        .clearFailure()
+                                        .build()));
     }
 
     private void finishExecution() {

@@ -177,6 +177,7 @@ final class AdmittedQuery implements AutoCloseable {
         boolean isReserved = PermitServer.isReserved(request.resources().getAdmission());
         try (PermitClient permits = isReserved ? new PermitClient(services.transport(), request.resources()) : null;
                 QuerySupervisor supervisor = new QuerySupervisor(services.runtime(), environment, request)) {
+            supervisor.setDiscardListener(query::recordDiscardedAttempt);
             Schedule schedule = supervisor.createSchedule();
             if (permits != null) {
                 Schedule permitSchedule = schedule;
@@ -253,10 +254,6 @@ final class AdmittedQuery implements AutoCloseable {
             } finally {
                 query.updateInfo(info ->
                         info.setAttemptCount(supervisor.getAttemptCount()).setNodeCount(supervisor.getNodeCount()));
-            }
-            if (outcome instanceof QueryOutcome.Succeeded) {
-                long unusedCpuNanos = supervisor.getUnusedCpuNanos();
-                query.updateInfo(info -> info.setCpuNanos(info.getCpuNanos() + unusedCpuNanos));
             }
             if (outcome != null) {
                 return outcome;

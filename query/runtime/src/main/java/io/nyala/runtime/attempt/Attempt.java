@@ -307,6 +307,10 @@ final class Attempt {
         return nodes.stream().allMatch(node -> node.hasStatistics);
     }
 
+    ProfileCollector getCollector() {
+        return collector;
+    }
+
     AttemptProfile getProfile() {
         collector.setTimes(dispatchNanos, executionNanos);
         return collector.createProfile();

@@ -54,6 +54,13 @@ public final class QuerySupervisor implements AutoCloseable {
     /** How many attempts that met a damaged replica or a stopping worker do not count toward max_query_attempts. */
     private static final int MAX_EXEMPT_ATTEMPT_COUNT = 100;
 
+    /** Receives each attempt that has failed, lost or been cancelled. Its nodes then send their final statistics to collector. */
+    @FunctionalInterface
+    public interface DiscardListener {
+        /** @param isSampled whether pollProgress has been returning the samples of this attempt */
+        void recordDiscardedAttempt(ProfileCollector collector, boolean isSampled);
+    }
+
     private record PendingRetry(long dueNanos, NyalaException cause) {}
 
     private final AttemptRuntime runtime;
@@ -75,7 +82,7 @@ public final class QuerySupervisor implements AutoCloseable {
     private int attemptCount;
     private int exemptAttemptCount;
     private int nodeCount;
-    private long discardedCpuNanos;
+    private DiscardListener discardListener = (_, _) -> {};
     private long lastSilenceNanos;
     /** The workers that still answered while the connection of lastSilenceNanos was silent. */
     private List<String> responsiveNames = List.of();
@@ -166,12 +173,8 @@ public final class QuerySupervisor implements AutoCloseable {
         return attemptCount;
     }
 
-    /** Returns the processor time that the failed attempts, and those that are still running, have reported. */
-    long getUnusedCpuNanos() {
-        return discardedCpuNanos
-                + attempts.stream()
-                        .mapToLong(attempt -> attempt.getProfile().sumCpuNanos())
-                        .sum();
+    public void setDiscardListener(DiscardListener listener) {
+        discardListener = listener;
     }
 
     /** Returns the number of nodes in the latest attempt. */
@@ -385,9 +388,9 @@ public final class QuerySupervisor implements AutoCloseable {
     }
 
     private void discardAttempt(Attempt attempt) {
-        discardedCpuNanos += attempt.getProfile().sumCpuNanos();
+        discardListener.recordDiscardedAttempt(attempt.getCollector(), attempts.indexOf(attempt) == 0);
         attempts.remove(attempt);
-        attempt.releaseNodes(false);
+        attempt.releaseNodes(attempt.retainLateReports() != null);
         attempt.getSpool().close();
         if (attempt.getWriteId() != 0) {
             environment.writeAborter().accept(attempt.getWriteId());

@@ -41,6 +41,11 @@ public record AttemptProfile(
      *     report's way back, so it is an upper bound
      */
     public record NodeProfile(String workerName, long arrivalNanos, NodeStatistics statistics) {
+        /** Returns the time of this report for a fragment that has not finished. */
+        public long getEndNanos(FragmentProfile fragment) {
+            return arrivalNanos + (fragment.getEndNanos() > 0 ? fragment.getEndNanos() : statistics.getElapsedNanos());
+        }
+
         long getStartNanos() {
             return arrivalNanos + statistics.getLastStartNanos();
         }
@@ -118,20 +123,26 @@ public record AttemptProfile(
         int instanceCount = 0;
         long lastEndNanos = 0;
         String lastWorkerName = "";
+        int unfinishedCount = 0;
         for (NodeProfile node : nodes) {
             for (FragmentProfile profile : findProfiles(node, fragment).toList()) {
                 reportedNodeCount++;
                 instanceCount += profile.getInstanceCount();
-                if (node.arrivalNanos() + profile.getEndNanos() >= lastEndNanos) {
-                    lastEndNanos = node.arrivalNanos() + profile.getEndNanos();
+                unfinishedCount += profile.getEndNanos() == 0 ? 1 : 0;
+                if (node.getEndNanos(profile) >= lastEndNanos) {
+                    lastEndNanos = node.getEndNanos(profile);
                     lastWorkerName = node.workerName();
                 }
             }
         }
         return reportedNodeCount == 0
                 ? "stopped early"
-                : "nodes=%d instances=%d slowest=%s at %s"
-                        .formatted(reportedNodeCount, instanceCount, lastWorkerName, formatMillis(lastEndNanos));
+                : "nodes=%d instances=%d %s at %s"
+                        .formatted(
+                                reportedNodeCount,
+                                instanceCount,
+                                unfinishedCount > 0 ? "unfinished=" + unfinishedCount : "slowest=" + lastWorkerName,
+                                formatMillis(lastEndNanos));
     }
 
     @Override

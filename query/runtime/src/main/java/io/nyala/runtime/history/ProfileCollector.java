@@ -82,7 +82,7 @@ public final class ProfileCollector {
         }
         if (report.getBackupId() != 0) {
             endedBackupIds.set(report.getBackupId());
-        } else {
+        } else if (report.hasStatistics()) {
             reportedNodeIndexes.set(report.getNodeIndex());
         }
         if (listener != null) {
@@ -95,7 +95,7 @@ public final class ProfileCollector {
         executionNanos = newExecutionNanos;
     }
 
-    /** Whether every node and every backup scan has sent its final statistics, or has failed. */
+    /** Whether every node has sent its final statistics, and every backup scan has done so or failed. */
     public synchronized boolean isComplete() {
         return reportedNodeIndexes.cardinality() == workerNames.size()
                 && endedBackupIds.cardinality() == backups.size();

@@ -114,6 +114,17 @@ public final class QueryHistory {
         return (int) streamRunningQueries().count();
     }
 
+    /** Returns why a statement that this worker runs itself for roleId is queued, or an empty string. */
+    public String findUnlistedQueueReason(int roleId) {
+        return runningQueries.values().stream()
+                .map(TrackedQuery::getInfo)
+                .filter(info -> !isListed(info) && info.getRoleId() == roleId)
+                .map(QueryInfo::getQueueReason)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
     /** Blocks, and returns the queries of the workers that answer within 2 s. userName is null for all users. */
     public List<QueryInfo> listClusterQueries(@Nullable String userName) {
         QuerySelector selector = createSelector("", userName);

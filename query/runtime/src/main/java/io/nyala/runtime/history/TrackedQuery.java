@@ -10,6 +10,7 @@ import java.lang.ref.SoftReference;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,10 @@ public final class TrackedQuery {
     private final Set<String> suspectNames = ConcurrentHashMap.newKeySet();
     private @Nullable AttemptProfile progress;
     private volatile boolean isWrite;
+
+    /** Whether info has the processor time of the attempt that progress is a sample of. */
+    @GuardedBy("this")
+    private boolean isProgressCharged;
 
     /** Soft, because a plan can hold the rows of a large VALUES list. */
     @GuardedBy("this")
@@ -91,14 +96,17 @@ public final class TrackedQuery {
 
     public synchronized QueryInfo getInfo() {
         QueryInfo current = info.setElapsedNanos(getElapsedNanos()).build();
-        return progress == null
-                ? current
-                : progress.addTotals(current.toBuilder()).build();
+        if (progress == null) {
+            return current;
+        }
+        QueryInfo.Builder row = progress.addTotals(current.toBuilder());
+        return (isProgressCharged ? row.setCpuNanos(current.getCpuNanos()) : row).build();
     }
 
     /** Keeps the running plan, with its latest sample if there is one. That sample remains if the statement fails. */
     public synchronized void recordProgress(DistributedPlan plan, @Nullable AttemptProfile sample) {
         progress = sample;
+        isProgressCharged = false;
         lastPlan = new SoftReference<>(new ExecutedPlan(plan, sample));
     }
 
@@ -115,16 +123,42 @@ public final class TrackedQuery {
         }
     }
 
+    /** Charges the processor time of an attempt whose result is not used, as its reports arrive. They also replace its sample. */
+    public void recordDiscardedAttempt(ProfileCollector collector, boolean isSampled) {
+        AtomicReference<@Nullable AttemptProfile> shown = new AtomicReference<>();
+        synchronized (this) {
+            isProgressCharged |= isSampled;
+            shown.set(isSampled ? progress : null);
+        }
+        AtomicLong chargedNanos = new AtomicLong();
+        collector.setListener(current -> {
+            long addedNanos = current.sumCpuNanos() - chargedNanos.getAndSet(current.sumCpuNanos());
+            updateTotals(
+                    shown.get() == null ? current : shown.getAndSet(current),
+                    current,
+                    row -> row.setCpuNanos(row.getCpuNanos() + addedNanos));
+        });
+    }
+
+    private void replaceProfile(AttemptProfile previous, AttemptProfile current) {
+        updateTotals(previous, current, row -> current.replaceTotals(previous, row));
+    }
+
+    /** Updates the row, and shows current with the last plan if that has previous. */
     @SuppressWarnings("ReferenceEquality")
-    private synchronized void replaceProfile(AttemptProfile previous, AttemptProfile current) {
+    private synchronized void updateTotals(
+            @Nullable AttemptProfile previous, AttemptProfile current, Consumer<QueryInfo.Builder> update) {
         ExecutedPlan executed = lastPlan == null ? null : lastPlan.get();
         if (executed != null && executed.profile() == previous) {
             lastPlan = new SoftReference<>(new ExecutedPlan(executed.plan(), current));
         }
         if (finished == null) {
-            current.replaceTotals(previous, info);
+            update.accept(info);
         } else {
-            finished.updateInfo(row -> current.replaceTotals(previous, row));
+            finished.updateInfo(row -> {
+                update.accept(row);
+                return row;
+            });
             finished.replacePlan(lastPlan);
         }
     }

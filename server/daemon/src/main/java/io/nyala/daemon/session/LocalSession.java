@@ -1,5 +1,6 @@
 package io.nyala.daemon.session;
 
+import io.nyala.common.NyalaException;
 import io.nyala.coordinator.client.ClientSession;
 import io.nyala.coordinator.client.InternalChannel;
 import io.nyala.coordinator.client.Portal;
@@ -45,6 +46,11 @@ public final class LocalSession implements AutoCloseable {
     public void executeStatement(String sql) {
         session.openScript(sql).forEach(portal -> portal.execute(Long.MAX_VALUE, _ -> {}));
         session.commitImplicitTransaction();
+    }
+
+    /** Fails the running statement and all later ones. Any thread may call it. */
+    public void cancelSession(NyalaException reason) {
+        session.cancelSession(reason);
     }
 
     @Override

@@ -39,6 +39,7 @@ public final class ClusterOverview {
     private final MembershipService membership;
     private final WorkerMetadataService metadata;
     private final LatencyHistory latencyHistory;
+    private final boolean isHistoryEnabled;
     private final NodeAddress healthAddress;
     private final List<NodeAddress> catalogAddresses;
 
@@ -55,6 +56,7 @@ public final class ClusterOverview {
         this.membership = membership;
         this.metadata = metadata;
         this.latencyHistory = latencyHistory;
+        this.isHistoryEnabled = settings.getValue(DaemonSetting.QUERY_HISTORY_DAYS) > 0;
         this.healthAddress = settings.getValue(DaemonSetting.HEALTH_ADDRESS);
         this.catalogAddresses = settings.getValue(DaemonSetting.CATALOG_ADDRESSES);
     }
@@ -139,6 +141,29 @@ public final class ClusterOverview {
                 .map(CompletableFuture::join)
                 .filter(description -> !description.isEmpty())
                 .toList();
+    }
+
+    /** Blocks, and returns why the history is not being loaded, or an empty string. */
+    String describeRecordingProblem() {
+        if (!isHistoryEnabled) {
+            return "This worker records no statements, because query-history-days is 0.";
+        }
+        List<String> witnessNames = metadata.getSnapshot().getWitnessNames();
+        List<CompletableFuture<Optional<NodeStatus>>> responses = listWorkers().stream()
+                .filter(worker -> witnessNames.contains(worker.name()) && worker.state() != WorkerState.DEAD)
+                .map(worker -> requestStatus(worker.address()))
+                .toList();
+        String problem = metadata.isCatalogReachable()
+                ? describeWriteProblem(
+                        witnessNames,
+                        responses.stream()
+                                .flatMap(response -> response.join().stream())
+                                .toList())
+                : "the catalog service does not answer";
+        return problem.isEmpty()
+                ? ""
+                : "Recording is paused while writes are refused: " + problem
+                        + ". The missing statements appear afterwards.";
     }
 
     private List<WorkerInfo> listWorkers() {

@@ -10,10 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** The content of the pages that read system.query_history. */
-record HistoryPages(LocalSession session) {
+record HistoryPages(LocalSession session, Supplier<String> recordingProblem) {
+    static final Set<String> LIST_NAMES = Set.of("history", "usage");
     static final Set<String> NAMES = Set.of("history", "record", "usage");
 
     private static final Map<String, Duration> PERIODS = Map.of(
@@ -34,7 +36,7 @@ record HistoryPages(LocalSession session) {
     private static final String LIST_STATEMENTS = """
             SELECT query_id, start_time, state, error_message, user_name, resource_group, text, elapsed_ms, cpu_ms,
             scanned_byte_count, cached_result_count""" + ROWS_OF_PERIOD + """
-            AND strpos(lower(concat_ws(' ', text, user_name, resource_group, state,
+            AND $3 IN ('', user_name) AND $4 IN ('', resource_group) AND strpos(lower(concat_ws(' ', text, user_name, resource_group, state,
                 sql_state, query_id, client_address, array_to_string(table_names, ' '), plan_fingerprint)), lower($2)) > 0""";
     private static final String LIST_POINTS = """
             SELECT floor(date_part('epoch', start_time) / $2::float8)::bigint * $2::bigint AS seconds,
@@ -67,7 +69,9 @@ record HistoryPages(LocalSession session) {
                             + " ORDER BY %s %s NULLS LAST, start_time DESC LIMIT 100"
                                     .formatted(sortColumn, isDescending ? "DESC" : "ASC"),
                     start,
-                    request.getArgument());
+                    request.getArgument().strip(),
+                    request.getRoleName(),
+                    request.getGroupName());
         }
         return Map.of(
                 "points", listPoints(startSeconds, stepSeconds),
@@ -81,7 +85,9 @@ record HistoryPages(LocalSession session) {
                 .findFirst()
                 .orElseThrow(() -> new NyalaException(
                         SqlState.UNDEFINED_OBJECT,
-                        "The history has no such statement. A statement appears there within a minute of its end."));
+                        ("The history has no such statement. A statement appears there within a minute of its end, or once its coordinator is back. "
+                                        + recordingProblem.get())
+                                .strip()));
     }
 
     /** Returns one point per step, also for a step without statements. */

@@ -93,11 +93,8 @@ final class QueryPage {
                         "fragment_id", fragment.getFragmentId(),
                         "instance_count", fragment.getInstanceCount(),
                         "start_nanos", node.arrivalNanos() + fragment.getStartNanos(),
-                        "end_nanos",
-                                node.arrivalNanos()
-                                        + (fragment.getEndNanos() > 0
-                                                ? fragment.getEndNanos()
-                                                : node.statistics().getElapsedNanos()),
+                        "end_nanos", node.getEndNanos(fragment),
+                        "starved_nanos", node.statistics().getStarvedNanos(),
                         "work_nanos", sumNanos(fragment.getOperatorsList())));
     }
 }

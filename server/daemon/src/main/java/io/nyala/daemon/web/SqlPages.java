@@ -41,8 +41,10 @@ record SqlPages(LocalSession session) {
 
     Object computePage(PageRequest request) {
         return switch (request.getPage()) {
-            case "queries" -> session.queryRows(LIST_QUERIES, request.getArgument(), request.getKeptQueryIds());
-            case "tables" -> session.queryRows(LIST_TABLES, request.getArgument());
+            case "queries" ->
+                session.queryRows(LIST_QUERIES, request.getArgument().strip(), request.getKeptQueryIds());
+            case "tables" ->
+                session.queryRows(LIST_TABLES, request.getArgument().strip());
             case "table" -> describeTable(request.getSchemaName(), request.getArgument());
             case "replication" -> describeReplication();
             default -> throw new NyalaException(SqlState.UNDEFINED_OBJECT, "This link names no page.");

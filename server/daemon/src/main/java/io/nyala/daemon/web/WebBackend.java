@@ -19,12 +19,15 @@ import io.nyala.daemon.session.LocalSession;
 import io.nyala.health.MembershipService;
 import io.nyala.health.WorkerInfo;
 import io.nyala.health.WorkerState;
+import io.nyala.metadata.MetadataSnapshot;
 import io.nyala.metadata.access.Role;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
 import io.nyala.rpc.config.TransportConfig;
+import io.nyala.runtime.setting.ResourceGroup;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -32,12 +35,15 @@ import java.util.function.Function;
 /** The worker's side of the web page: it computes the content of pages with the user's privileges. */
 public final class WebBackend {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
-    private static final Set<String> PAGES_WITH_SILENT_WORKERS = Set.of("workers", "queries", "table", "replication");
+    private static final Set<String> PAGES_WITH_SILENT_WORKERS =
+            Set.of("workers", "queries", "table", "replication", "history", "usage");
     private static final int MAX_CONCURRENT_REQUESTS = 16;
 
     /** Such requests may all wait for a limit of their user. */
     private static final int MAX_CONCURRENT_REQUESTS_PER_USER_AND_PAGE = 4;
 
+    private static final int MAX_CONCURRENT_HISTORY_REQUESTS = 64;
+    private static final int MAX_CONCURRENT_HISTORY_REQUESTS_PER_GROUP = 16;
     private static final int MAX_CONCURRENT_LOGINS = 128;
 
     /** A delayed guess holds its permit while it waits. */
@@ -53,7 +59,13 @@ public final class WebBackend {
 
     /** The pages of the history scan a table, and so wait for a slot of their user's resource group. */
     private final HostPermits historyPermits =
-            new HostPermits(MAX_CONCURRENT_REQUESTS, MAX_CONCURRENT_REQUESTS_PER_USER_AND_PAGE);
+            new HostPermits(Integer.MAX_VALUE, MAX_CONCURRENT_REQUESTS_PER_USER_AND_PAGE);
+
+    /** Keeps the members of one full group from taking the permits of all others. Superusers need none. */
+    private final HostPermits groupPermits =
+            new HostPermits(MAX_CONCURRENT_HISTORY_REQUESTS, MAX_CONCURRENT_HISTORY_REQUESTS_PER_GROUP);
+
+    private final TabRequests tabRequests = new TabRequests();
 
     private final HostPermits loginPermits = new HostPermits(MAX_CONCURRENT_LOGINS, MAX_CONCURRENT_LOGINS_PER_HOST);
 
@@ -84,7 +96,11 @@ public final class WebBackend {
         transport.registerHandler(
                 WebMessageTypes.LOGOUT,
                 message -> message.respond(logins.logOut(message.parsePayload(WebUser.parser()))));
-        registerHandler(WebMessageTypes.PAGE, PageRequest.parser(), this::acquirePagePermit, this::computePage);
+        registerHandler(
+                WebMessageTypes.PAGE,
+                PageRequest.parser(),
+                this::acquirePagePermit,
+                request -> tabRequests.runRequest(request, superseded -> computePage(request, superseded)));
     }
 
     private <T> void registerHandler(
@@ -99,9 +115,32 @@ public final class WebBackend {
     }
 
     private Runnable acquirePagePermit(PageRequest request) {
-        return acquirePermit(
-                HistoryPages.NAMES.contains(request.getPage()) ? historyPermits : pagePermits,
-                request.getPage() + " " + request.getUser().getUserName());
+        tabRequests.supersedeEarlier(request);
+        String userName = request.getUser().getUserName();
+        String key = request.getPage() + " " + userName;
+        if (!HistoryPages.NAMES.contains(request.getPage())) {
+            return acquirePermit(pagePermits, key);
+        }
+        MetadataSnapshot snapshot = coordinator.getServices().metadata().getSnapshot();
+        Optional<Role> role = snapshot.findRole(userName);
+        if (role.filter(Role::superuser).isPresent()) {
+            return acquirePermit(historyPermits, key);
+        }
+        Runnable groupReleaser = acquirePermit(
+                groupPermits,
+                role.map(user -> ResourceGroup.resolveForRole(snapshot, user.id())
+                                .name())
+                        .orElse(""));
+        try {
+            Runnable userReleaser = acquirePermit(historyPermits, key);
+            return () -> {
+                userReleaser.run();
+                groupReleaser.run();
+            };
+        } catch (NyalaException e) {
+            groupReleaser.run();
+            throw e;
+        }
     }
 
     /** Returns the action that releases the permit. */
@@ -112,7 +151,7 @@ public final class WebBackend {
         return () -> permits.release(clientKey);
     }
 
-    private PageContent computePage(PageRequest request) {
+    private PageContent computePage(PageRequest request, CompletableFuture<Void> superseded) {
         String userName = request.getUser().getUserName();
         String argument = request.getArgument();
         int visibleRoleId = request.hasVisibleRoleId()
@@ -140,9 +179,14 @@ public final class WebBackend {
         Object content = switch (request.getPage()) {
             case "overview" -> overview.collectOverview(visibleRoleId == VisibleQueries.ALL_ROLES);
             case "workers" -> List.of();
+            case "wait" ->
+                coordinator
+                        .getQueryHistory()
+                        .findUnlistedQueueReason(
+                                logins.getRole(request.getUser()).id());
             case "query" -> QueryPage.describeQuery(queries, argument);
             case "cancel" -> queries.cancelQuery(argument);
-            default -> computeSqlPage(request);
+            default -> computeSqlPage(request, superseded);
         };
         return PageContent.newBuilder()
                 .setJson(Json.format(content))
@@ -150,6 +194,8 @@ public final class WebBackend {
                         PAGES_WITH_SILENT_WORKERS.contains(request.getPage())
                                 ? overview.describeSilentWorkers()
                                 : List.of())
+                .setRecordingProblem(
+                        HistoryPages.LIST_NAMES.contains(request.getPage()) ? overview.describeRecordingProblem() : "")
                 .build();
     }
 
@@ -157,11 +203,13 @@ public final class WebBackend {
         return role.superuser() ? VisibleQueries.ALL_ROLES : role.id();
     }
 
-    private Object computeSqlPage(PageRequest request) {
+    private Object computeSqlPage(PageRequest request, CompletableFuture<Void> superseded) {
         try (LocalSession session =
                 new LocalSession(coordinator, request.getUser().getUserName())) {
+            superseded.thenRun(() -> session.cancelSession(
+                    new NyalaException(SqlState.QUERY_CANCELED, "a later request of the page has replaced this one")));
             return HistoryPages.NAMES.contains(request.getPage())
-                    ? new HistoryPages(session).computePage(request)
+                    ? new HistoryPages(session, overview::describeRecordingProblem).computePage(request)
                     : new SqlPages(session).computePage(request);
         }
     }

@@ -132,6 +132,7 @@ public final class WebFrontend {
     private HttpResponse fetchPage(HttpRequest request) {
         WebUser user = readCookie(request).orElseThrow(WebFrontend::createLoginError);
         WorkerInfo worker = findIssuer(user).orElseThrow(WebFrontend::createLoginError);
+        String index = request.parameters().getOrDefault("index", "");
         PageRequest page = PageRequest.newBuilder()
                 .setUser(user)
                 .setPage(request.parameters().getOrDefault("page", ""))
@@ -140,6 +141,10 @@ public final class WebFrontend {
                 .setKeptQueryIds(request.parameters().getOrDefault("kept", ""))
                 .setPeriod(request.parameters().getOrDefault("period", "hour"))
                 .setSortOrder(request.parameters().getOrDefault("sort", "-start_time"))
+                .setRoleName(request.parameters().getOrDefault("role", ""))
+                .setGroupName(request.parameters().getOrDefault("group", ""))
+                .setTabId(request.parameters().getOrDefault("tab", ""))
+                .setRequestIndex(index.matches("\\d{1,18}") ? Long.parseLong(index) : 0)
                 .build();
         PageContent content;
         try {
@@ -151,11 +156,12 @@ public final class WebFrontend {
         return HttpResponse.create(
                 200,
                 "application/json",
-                "{\"user\":%s,\"node\":%s,\"silent_workers\":%s,\"content\":%s}"
+                "{\"user\":%s,\"node\":%s,\"silent_workers\":%s,\"recording_problem\":%s,\"content\":%s}"
                         .formatted(
                                 Json.format(user.getUserName()),
                                 Json.format(config.name()),
                                 Json.format(content.getSilentWorkersList()),
+                                Json.format(content.getRecordingProblem()),
                                 content.getJson()));
     }
 

@@ -10,6 +10,7 @@ import {
 } from "./dom.js";
 
 const COLOR_COUNT = 6;
+const MIN_STARVED_SHARE = 0.1;
 const SECONDS_PER_DAY = 86400;
 
 /** Returns the smallest of 1, 2, 4, 6 and 8 times a power of ten that is at least value. */
@@ -79,6 +80,14 @@ export function createTrafficCards(points) {
   ];
 }
 
+/** Other nodes wait for one that is paused or overloaded, so that one need not end last. */
+function describeSlowestNode(lastName, bars, endNanos) {
+  const bar = bars.reduce((left, right) => (right.starved_nanos > left.starved_nanos ? right : left));
+  return bar.starved_nanos > endNanos * MIN_STARVED_SHARE
+    ? `Slowest: ${bar.node}, which had work but no processor for ${formatMillis(bar.starved_nanos / 1e6)}.`
+    : `Slowest: ${lastName}, whose fragments ran longest.`;
+}
+
 /** Draws one row per node with a bar per fragment, whose solid part is its work. The nodes that ended last come first. */
 export function createTimeline(bars) {
   const [width, left, top] = [1180, 110, 22];
@@ -126,6 +135,7 @@ export function createTimeline(bars) {
   return [
     createLegend(fragmentIds.map((id) => [getColor(id), `Fragment ${id}`])),
     createLabel("muted", "The solid share of a bar is work. In the pale share the fragment waited."),
+    createElement("p", {}, describeSlowestNode(nodes[0][0], bars, getEnd(bars))),
     createElement(
       "div",
       { class: "scroll" },

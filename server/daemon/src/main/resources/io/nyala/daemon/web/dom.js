@@ -29,6 +29,11 @@ export function createLabel(className, text) {
   return createElement("span", { class: className }, text);
 }
 
+/** For a cell that may cut a long name short. */
+export function createName(text) {
+  return createElement("span", { title: text ?? "" }, text);
+}
+
 /** figures maps each label to its value. */
 export function createFigures(figures) {
   const items = Object.entries(figures).map(([label, value]) =>

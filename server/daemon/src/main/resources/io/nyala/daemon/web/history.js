@@ -3,33 +3,52 @@ import * as dom from "./dom.js";
 import { createState } from "./queries.js";
 
 const PERIODS = ["hour", "day", "week", "month"];
+const FILTER_NAMES = ["role", "group"];
 const MAX_ROW_COUNT = 100;
 
 /** Returns the options that follow the question mark in the location. */
 export function readOptions() {
   const parameters = new URLSearchParams(location.hash.split("?")[1]);
-  return { period: parameters.get("period") ?? "hour", sort: parameters.get("sort") ?? "-start_time" };
+  const filters = FILTER_NAMES.filter((name) => parameters.get(name)).map((name) => [name, parameters.get(name)]);
+  return {
+    period: parameters.get("period") ?? "hour",
+    sort: parameters.get("sort") ?? "-start_time",
+    ...Object.fromEntries(filters),
+  };
 }
 
-function createOptionLink(changes, text) {
-  const parameters = new URLSearchParams({ ...readOptions(), ...changes });
-  return dom.createLink(`${location.hash.split("?")[0]}?${parameters}`, text);
+/** The element with the same focusKey on the new page gets the focus. */
+function createOptionLink(changes, text, focusKey) {
+  const parameters = new URLSearchParams(Object.entries({ ...readOptions(), ...changes }).filter(([, value]) => value));
+  return dom.createElement("a", { href: `${location.hash.split("?")[0]}?${parameters}`, "data-focus": focusKey }, text);
 }
 
 function createPeriodLinks() {
   const links = PERIODS.map((period) =>
     period === readOptions().period
-      ? dom.createElement("strong", {}, `Last ${period}`)
-      : createOptionLink({ period }, `Last ${period}`),
+      ? dom.createElement("strong", { tabindex: -1, "data-focus": period }, `Last ${period}`)
+      : createOptionLink({ period }, `Last ${period}`, period),
   );
   return dom.createElement("p", { class: "legend" }, links);
+}
+
+function describeFilters() {
+  return FILTER_NAMES.filter((name) => readOptions()[name]).map((name) =>
+    dom.createElement("p", { class: "name" }, `Only the ${name} ${readOptions()[name]}. `, [
+      createOptionLink({ [name]: "" }, `Show all ${name}s`, readOptions().period),
+    ]),
+  );
 }
 
 /** The first click sorts in descending order, and the next reverses it. */
 function createSortLink(heading, columnName) {
   const { sort } = readOptions();
   const arrow = { [columnName]: " ↑", [`-${columnName}`]: " ↓" }[sort] ?? "";
-  return createOptionLink({ sort: sort === `-${columnName}` ? columnName : `-${columnName}` }, heading + arrow);
+  return createOptionLink(
+    { sort: sort === `-${columnName}` ? columnName : `-${columnName}` },
+    heading + arrow,
+    columnName,
+  );
 }
 
 /** A figure is null if a security barrier hides it. */
@@ -41,8 +60,8 @@ export function renderHistory(records) {
   const columns = [
     [createSortLink("Start", "start_time"), (row) => dom.formatDateTime(row.start_time / 1000), "optional"],
     [createSortLink("State", "state"), createState, "state"],
-    [createSortLink("User", "user_name"), (row) => row.user_name, "optional"],
-    [createSortLink("Group", "resource_group"), (row) => row.resource_group, "optional"],
+    [createSortLink("User", "user_name"), (row) => dom.createName(row.user_name), "role optional"],
+    [createSortLink("Group", "resource_group"), (row) => dom.createName(row.resource_group), "role optional"],
     ["Statement", (row) => dom.createLink(`#record/${encodeURIComponent(row.query_id)}`, row.text), "statement"],
     [createSortLink("Duration", "elapsed_ms"), (row) => dom.formatMillis(row.elapsed_ms), "number"],
     [createSortLink("CPU", "cpu_ms"), (row) => formatVisible(row.cpu_ms, dom.formatMillis), "number optional"],
@@ -57,6 +76,7 @@ export function renderHistory(records) {
     dom.createCard(
       "Finished statements",
       createPeriodLinks(),
+      describeFilters(),
       dom.createTable(columns, records, "No statement matches.", (row) => row.query_id),
       dom.createElement("p", { class: "muted" }, `${limitText}A statement appears within a minute of its end.`),
     ),
@@ -97,8 +117,16 @@ export function renderRecord(record) {
 
 function createUsageCard(heading, rows) {
   const totalMillis = rows.reduce((sum, row) => sum + row.cpu_ms, 0);
+  const createHistoryLink = (name) => {
+    const parameters = new URLSearchParams({
+      period: readOptions().period,
+      sort: "-cpu_ms",
+      [heading.toLowerCase()]: name,
+    });
+    return dom.createLink(`#history?${parameters}`, name);
+  };
   const columns = [
-    [heading, (row) => row.name ?? dom.createLabel("muted", "No group"), "name"],
+    [heading, (row) => (row.name ? createHistoryLink(row.name) : dom.createLabel("muted", "No group")), "name"],
     ["CPU", (row) => dom.formatMillis(row.cpu_ms), "number"],
     ["Share", (row) => dom.createElement("progress", { value: row.cpu_ms, max: totalMillis }), "optional"],
     ["Statements", (row) => dom.formatCount(row.statement_count), "number"],

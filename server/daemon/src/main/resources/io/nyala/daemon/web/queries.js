@@ -79,13 +79,13 @@ export function renderQueries(queries) {
   const columns = [
     ["Start", (query) => dom.formatTime(query.start_time / 1000), "optional"],
     ["State", createState, "state"],
-    ["User", (query) => query.user_name, "optional"],
+    ["User", (query) => dom.createName(query.user_name), "role optional"],
     ["Statement", (query) => dom.createLink(`#query/${encodeURIComponent(query.query_id)}`, query.text), "statement"],
     ["Duration", (query) => dom.formatMillis(query.elapsed_ms), "number"],
     ["Rows scanned", (query) => formatMeasurement(query, query.scanned_row_count, dom.formatCount), "number optional"],
     ["Nodes", (query) => (isWithheld(query) ? "–" : dom.formatCount(query.node_count)), "number optional"],
     ["Attempts", (query) => (isWithheld(query) ? "–" : dom.formatCount(query.attempt_count)), "number optional"],
-    ["", createCancelButton],
+    ["", createCancelButton, "action"],
   ];
   const totalCount = Math.max(0, ...queries.map((query) => query.total_count));
   return [

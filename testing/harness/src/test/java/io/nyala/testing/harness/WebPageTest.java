@@ -6,14 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.nyala.cli.cluster.ClusterDirectory;
 import io.nyala.daemon.proto.WebUser;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
@@ -25,8 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Tests the web page's access rules over HTTPS, and the page itself in Chromium. Screenshots go to target. */
 @Timeout(180)
 class WebPageTest {
-    private static final Path MODULE_DIRECTORY = Path.of(System.getProperty("nyala.home"), "testing", "harness");
-
     private static LocalCluster cluster;
     private static WebClient web;
 
@@ -64,14 +59,7 @@ class WebPageTest {
     @Test
     @Timeout(360)
     void worksInABrowser() throws Exception {
-        Path scriptDirectory = MODULE_DIRECTORY.resolve("src/test/browser");
-        Optional<Path> chromium = Arrays.stream(System.getenv("PATH").split(":", -1))
-                .map(directory -> Path.of(directory, "chromium"))
-                .filter(Files::isExecutable)
-                .findFirst();
-        Prerequisite.require(
-                chromium.isPresent() && Files.exists(scriptDirectory.resolve("node_modules")),
-                "bin/test installs the browser");
+        BrowserScript script = new BrowserScript("web-page.test.js");
         String statementRow = "FROM system.queries WHERE text LIKE 'SELECT count(DISTINCT%'";
         Await.waitUntil(
                 "every scanned row is counted",
@@ -87,25 +75,7 @@ class WebPageTest {
                         () -> cluster.executeSql(
                                 2, "SELECT max(id % 7) FROM generate_series(1, 1000000000000) AS series (id)")),
                 Thread::startVirtualThread);
-        ProcessBuilder builder = new ProcessBuilder("node", "--test")
-                .directory(scriptDirectory.toFile())
-                .redirectErrorStream(true);
-        builder.environment()
-                .putAll(Map.of(
-                        "CHROMIUM", chromium.get().toString(),
-                        "WORKER_URL", web.getUrl("worker-1"),
-                        "CATALOG_URL", web.getUrl("catalog-1"),
-                        "CATALOG_PID",
-                                Long.toString(cluster.findProcess("catalog-1")
-                                        .orElseThrow()
-                                        .pid()),
-                        "BACKUP_SCAN_COUNT", backupScanCount,
-                        "ADMIN_PASSWORD", cluster.getAdminPassword(),
-                        "SCREENSHOT_DIRECTORY",
-                                MODULE_DIRECTORY.resolve("target/screenshots").toString()));
-        Process process = builder.start();
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertThat(process.waitFor()).as(output).isZero();
+        script.runScript(cluster, Map.of("CATALOG_URL", web.getUrl("catalog-1"), "BACKUP_SCAN_COUNT", backupScanCount));
         assertThat(endlessQuery.get().getSQLState()).isEqualTo("57014");
     }
 

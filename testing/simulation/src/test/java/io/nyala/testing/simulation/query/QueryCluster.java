@@ -16,6 +16,7 @@ import io.nyala.runtime.attempt.QueryOutcome;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.QuerySupervisor;
 import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.runtime.history.AttemptProfile;
 import io.nyala.runtime.spool.SpoolDirectory;
 import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.testing.simulation.MembershipCluster;
@@ -38,6 +39,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** The real supervisors, fragment hosts, exchanges and membership of several workers, around ModelExecution. */
@@ -156,6 +158,7 @@ final class QueryCluster {
         Duration elapsed;
         NyalaException error;
         QueryResult result;
+        Consumer<AttemptProfile> sampleListener = _ -> {};
 
         private final ModelQuery query;
         private final Queue<Runnable> events = new ArrayDeque<>();
@@ -217,7 +220,7 @@ final class QueryCluster {
                 }
                 QueryOutcome outcome = supervisor.pollOutcome();
                 if (outcome == null) {
-                    supervisor.pollProgress();
+                    supervisor.pollProgress().ifPresent(sampleListener);
                     timer = process.schedule(Duration.ofNanos(supervisor.getTickNanos()), this::pollSupervisor);
                     return;
                 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -133,11 +134,41 @@ class SilentWorkersTest {
 
     @Test
     void longThirdAttemptAnswersAfterADeathAndOneCutLink() {
-        QueryCluster cluster = new QueryCluster(1, WORKER_COUNT);
+        for (int seed = 0; seed < 20; seed++) {
+            QueryCluster.Run run = startAfterADeath(seed, "worker-6"::equals).awaitEnd(Duration.ofSeconds(60));
+
+            assertThat(run.error).as("seed %d", seed).isNull();
+            assertThat(run.supervisor.getAttemptCount()).isEqualTo(3);
+            assertThat(run.elapsed).isGreaterThan(Duration.ofSeconds(20));
+        }
+    }
+
+    /** The first link that is found silent decides which receiver is excluded, and so the duration and whether worker-2 is needed. */
+    @Test
+    void deadlineEndsNoLongThirdAttemptAfterADeathAndTheCutLinksOfOneSender() {
+        int answeredCount = 0;
+        for (int seed = 0; seed < 20; seed++) {
+            QueryCluster.Run run = startAfterADeath(
+                            seed, name -> name.startsWith("worker-") && !name.equals("worker-0"))
+                    .awaitEnd(Duration.ofSeconds(70));
+
+            if (run.error == null) {
+                answeredCount++;
+            } else {
+                assertThat(run.error).hasMessageContaining("cannot send rows").hasMessageNotContaining("cannot retry");
+            }
+            assertThat(run.supervisor.getAttemptCount()).isEqualTo(3);
+            assertThat(run.elapsed).isGreaterThan(Duration.ofSeconds(20));
+        }
+        assertThat(answeredCount).isGreaterThanOrEqualTo(15);
+    }
+
+    /** @param isCutOff selects the receivers that worker-2 cannot reach */
+    private static QueryCluster.Run startAfterADeath(int seed, Predicate<String> isCutOff) {
+        QueryCluster cluster = new QueryCluster(seed, WORKER_COUNT);
         cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
         cluster.network.getProcess("worker-4").killProcess();
-        cluster.network.addPartition((sender, receiver) ->
-                sender.equals("worker-2") && receiver.startsWith("worker-") && !receiver.equals("worker-0"));
+        cluster.network.addPartition((sender, receiver) -> sender.equals("worker-2") && isCutOff.test(receiver));
         cluster.membership.getWorkerNames().forEach(name -> cluster.slowdowns.put(name, 500));
         ModelQuery query = ModelQuery.create(
                         ModelQuery.Shape.SHUFFLE,
@@ -147,13 +178,7 @@ class SilentWorkersTest {
                                 .map(index -> index % WORKER_COUNT)
                                 .toArray())
                 .toWideShuffle();
-
-        QueryCluster.Run run = cluster.startQuery("worker-0", query, new RunOptions(3, 0, false, 0, false))
-                .awaitEnd(Duration.ofSeconds(60));
-
-        assertThat(run.error).isNull();
-        assertThat(run.supervisor.getAttemptCount()).isEqualTo(3);
-        assertThat(run.elapsed).isGreaterThan(Duration.ofSeconds(20));
+        return cluster.startQuery("worker-0", query, new RunOptions(3, 0, false, 0, false));
     }
 
     /** The second query starts after the deadline of the first fault, and so has a retry for a worker that pauses then. */
