@@ -1,4 +1,4 @@
-"""Tests the catalog functions of psqlODBC against the worker that libpq's environment variables name."""
+"""Tests psqlODBC against the worker that the environment variables of libpq name."""
 
 import os
 import unittest
@@ -20,7 +20,9 @@ class OdbcTest(unittest.TestCase):
         )
         cls.addClassCleanup(connection.close)
         cls.cursor = connection.cursor()
-        cls.cursor.execute("CREATE TABLE stops (gone int, city text, day date, id int, PRIMARY KEY (id, day))")
+        cls.cursor.execute(
+            "CREATE TABLE stops (gone int, city text, day date, id int, PRIMARY KEY (id, day))"
+        )
         cls.cursor.execute("ALTER TABLE stops DROP COLUMN gone")
         cls.cursor.execute("CREATE INDEX stops_city ON stops (city)")
         cls.schema_name = cls.cursor.execute("SELECT current_schema()").fetchval()
@@ -30,7 +32,9 @@ class OdbcTest(unittest.TestCase):
         self.assertEqual([(row.column_name, row.key_seq) for row in rows], [("id", 1), ("day", 2)])
 
     def test_lists_the_columns_of_each_index(self) -> None:
-        self.cursor.execute("CREATE ROLLUP stops_count AS SELECT day, count(*) FROM stops GROUP BY day")
+        self.cursor.execute(
+            "CREATE ROLLUP stops_count AS SELECT day, count(*) FROM stops GROUP BY day"
+        )
         rows = self.cursor.statistics("stops", schema=self.schema_name).fetchall()
         self.assertCountEqual(
             [
@@ -43,7 +47,9 @@ class OdbcTest(unittest.TestCase):
 
     def test_lists_only_the_columns_of_the_table(self) -> None:
         rows = self.cursor.columns("stops%", schema=self.schema_name).fetchall()
-        self.assertEqual([row.column_name for row in rows if row.table_name == "stops"], ["city", "day", "id"])
+        self.assertEqual(
+            [row.column_name for row in rows if row.table_name == "stops"], ["city", "day", "id"]
+        )
 
 
 if __name__ == "__main__":

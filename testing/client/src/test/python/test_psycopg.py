@@ -47,7 +47,10 @@ class PsycopgTest(unittest.TestCase):
         self.connection.execute("CREATE TABLE keyed (a int, b int, PRIMARY KEY (b, a))")
         sql = "SELECT indkey FROM pg_index WHERE indrelid = 'keyed'::regclass"
         header = struct.pack(">5i", 1, 0, 21, 2, 0)
-        for is_binary, expected_bytes in ((False, b"2 1"), (True, header + struct.pack(">ihih", 2, 2, 2, 1))):
+        for is_binary, expected_bytes in (
+            (False, b"2 1"),
+            (True, header + struct.pack(">ihih", 2, 2, 2, 1)),
+        ):
             result = self.connection.execute(sql, binary=is_binary).pgresult
             self.assertEqual((result.ftype(0), result.get_value(0, 0)), (22, expected_bytes))
 
