@@ -33,6 +33,9 @@ final class SnappyDecoder {
 
     private static final int MAX_COPY_LENGTH = 64;
 
+    /** If the loops for words decode less than this per call, decodeShortElements is faster. */
+    private static final int MIN_WORD_RUN_BYTES = 32;
+
     /** By the length of a pattern: the factor that repeats it over a word, and its least multiple that spans a word. */
     private static final long[] PATTERN_MULTIPLIERS = {
         0,
@@ -55,6 +58,9 @@ final class SnappyDecoder {
     private final int outputEnd;
     private int inputPosition;
     private int outputPosition;
+
+    /** The output of recent calls of the loops for words, less MIN_WORD_RUN_BYTES for each. */
+    private int wordCreditBytes;
 
     /** @param isText whether the order of literals and copies is likely to be unpredictable */
     SnappyDecoder(Range source, Range target, boolean isText) {
@@ -80,7 +86,7 @@ final class SnappyDecoder {
                 && (outputPosition - READ_AHEAD_BYTES < requiredEnd || outputPosition == outputEnd)) {
             if (isText && outputEnd - outputPosition > 4 * STEP_BYTES) {
                 decodeWithoutBranches();
-            } else {
+            } else if (!tryDecodeWords()) {
                 decodeShortElements();
             }
             decodeElement();
@@ -159,20 +165,6 @@ final class SnappyDecoder {
             long word = LittleEndian.getLong(source, from);
             if ((word & TINY_LITERAL_MASK) == 0) {
                 int length = (((int) word & 0xFF) >>> 2) + 1;
-                if (isWordUpdate(word, length) && to - outputStart >= Long.BYTES) {
-                    // Each load of the previous word would wait for the two stores that have written it.
-                    long literalMask = ~(-1L << (8 * length));
-                    long highBytes = LittleEndian.getLong(target, to - Long.BYTES) & ~literalMask;
-                    long tagMask = 0xFFFF00L << (8 * length) | 0xFF;
-                    long tags = word & tagMask;
-                    do {
-                        LittleEndian.putLong(target, to, highBytes | ((word >>> 8) & literalMask));
-                        to += Long.BYTES;
-                        from += length + 3;
-                        word = LittleEndian.getLong(source, from);
-                    } while ((word & tagMask) == tags && from < sourceLimit && to < targetLimit);
-                    continue;
-                }
                 LittleEndian.putLong(target, to, word >>> 8);
                 to += length;
                 from += length + 1;
@@ -226,10 +218,78 @@ final class SnappyDecoder {
         outputPosition = to;
     }
 
-    /** Whether the literal in word is followed by a copy of the other bytes of the previous word, as in ascending 64-bit numbers. */
-    private static boolean isWordUpdate(long word, int literalLength) {
-        return (short) (word >>> (8 * literalLength + 8))
-                == (Long.BYTES << 8 | (4 - literalLength) << 2 | COPY_WITH_SHORT_OFFSET);
+    /**
+     * A 64-bit number usually compresses to a literal of its low bytes and a copy of its other bytes, which give one store of a word.
+     * Returns false if that has recently been rare.
+     */
+    private boolean tryDecodeWords() {
+        int startPosition = outputPosition;
+        int sourceLimit = inputEnd - MARGIN_BYTES;
+        int targetLimit = startPosition + Math.min(outputEnd - MARGIN_BYTES - startPosition, STEP_BYTES);
+        if (inputPosition < sourceLimit && startPosition - outputStart >= Long.BYTES) {
+            decodeAscendingWords(sourceLimit, targetLimit);
+            if (outputPosition == startPosition) {
+                decodeWords(sourceLimit, targetLimit);
+            }
+        }
+        wordCreditBytes =
+                Math.clamp(wordCreditBytes + outputPosition - startPosition - MIN_WORD_RUN_BYTES, 0, STEP_BYTES / 4);
+        return wordCreditBytes > 0;
+    }
+
+    /** Decodes words with equal tags that copy from the previous word. Unlike in decodeWords, no load waits for another. */
+    private void decodeAscendingWords(int sourceLimit, int targetLimit) {
+        byte[] source = input;
+        byte[] target = output;
+        int from = inputPosition;
+        int to = outputPosition;
+        int literalLength = (source[from] >>> 2 & 3) + 1;
+        long literalMask = ~(-1L << (8 * literalLength));
+        long tagMask = 0xFFFF00L << (8 * literalLength) | 0xFF;
+        long copyTag = Long.BYTES << 8 | (4 - literalLength) << 2 | COPY_WITH_SHORT_OFFSET;
+        long tags = copyTag << (8 * literalLength + 8) | (literalLength - 1L) << 2;
+        long highBytes = LittleEndian.getLong(target, to - Long.BYTES) & ~literalMask;
+        int end = Math.min(targetLimit, to + sourceLimit - from);
+        for (; to < end; to += Long.BYTES, from += literalLength + 3) {
+            long word = LittleEndian.getLong(source, from);
+            if ((word & tagMask) != tags) {
+                break;
+            }
+            LittleEndian.putLong(target, to, highBytes | ((word >>> 8) & literalMask));
+        }
+        inputPosition = from;
+        outputPosition = to;
+    }
+
+    private void decodeWords(int sourceLimit, int targetLimit) {
+        byte[] source = input;
+        byte[] target = output;
+        int firstIndex = outputStart;
+        int from = inputPosition;
+        int to = outputPosition;
+        // No word takes more than 8 bytes of input.
+        int end = Math.min(targetLimit, to + sourceLimit - from);
+        for (; to < end; to += Long.BYTES) {
+            long word = LittleEndian.getLong(source, from);
+            int extraLiteralBits = ((int) word & 0xC) << 1;
+            int copy = (int) (word >>> 16 >>> extraLiteralBits);
+            int kind = copy & 3;
+            int fields = TAG_FIELDS[copy & 0xFF];
+            int offset = (fields >>> 8) | ((copy >>> 8) & ~(-1 << (kind << 3)));
+            int extraLiteralLength = extraLiteralBits >>> 3;
+            if ((((int) word & TINY_LITERAL_MASK) | ((fields & 0xFF) + extraLiteralLength - 7)) != 0
+                    || offset < Long.BYTES
+                    || to - offset < firstIndex) {
+                break;
+            }
+            long literal = word >>> 8;
+            long copyMask = -256L << extraLiteralBits;
+            LittleEndian.putLong(
+                    target, to, literal ^ ((literal ^ LittleEndian.getLong(target, to - offset)) & copyMask));
+            from = from + extraLiteralLength + 3 + kind;
+        }
+        inputPosition = from;
+        outputPosition = to;
     }
 
     /** Decodes one element of any kind, with every bound checked. */
