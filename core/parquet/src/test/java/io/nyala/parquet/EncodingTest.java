@@ -12,6 +12,8 @@ import io.nyala.parquet.encoding.ValueDecoders;
 import io.nyala.parquet.footer.FileColumn;
 import io.nyala.parquet.footer.FooterParser;
 import io.nyala.vector.LongVector;
+import io.nyala.vector.kernel.KernelSwitch;
+import io.nyala.vector.kernel.Selection;
 import io.nyala.vector.type.DataType;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,10 +22,14 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.Type;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every bit width of the integer encodings, read in ranges that start anywhere in a run. */
 class EncodingTest {
@@ -64,6 +70,53 @@ class EncodingTest {
                 }
             }
         }
+    }
+
+    /** The decoder starts with 32-bit offsets, and these values leave their range at any row, gradually or by one delta. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void selectedDeltasSurviveTheOverflowOfOffsets(boolean usesSimd) {
+        KernelSwitch.forceKernels(usesSimd);
+        for (int trial = 0; trial < 1000; trial++) {
+            long[] values = new long[1 + random.nextInt(6000)];
+            int changeIndex = random.nextInt(values.length);
+            long spread = 1L << random.nextInt(1, 33);
+            long drift = (random.nextInt(3) - 1L) << random.nextInt(18, 34);
+            values[0] = random.nextBoolean() ? random.nextLong() : Long.MAX_VALUE - random.nextInt(1000);
+            for (int index = 1; index < values.length; index++) {
+                values[index] = values[index - 1]
+                        + (index < changeIndex ? random.nextInt(9) : drift + random.nextLong(-spread, spread));
+            }
+            ByteSink bytes = new ByteSink();
+            // As some writers do, this computes the deltas of INT32 with 64 bits.
+            DeltaEncoder.writeValues(bytes, values, values.length, false);
+            Type type = trial % 3 == 0 ? Type.INT32 : Type.INT64;
+            ValueDecoder decoder = ValueDecoders.createDecoder(
+                    Encoding.DELTA_BINARY_PACKED, type, 0, createCursor(bytes), values.length);
+            for (int start = 0, count; start < values.length; start += count) {
+                count = Math.min(values.length - start, 1 + random.nextInt(3000));
+                double density = Math.pow(random.nextDouble(1.3), 3);
+                int[] rows = IntStream.range(0, count)
+                        .filter(_ -> random.nextDouble() < density)
+                        .toArray();
+                int usedCount = rows.length == 0 ? 0 : rows[rows.length - 1] + 1;
+                if (rows.length > 0) {
+                    LongVector actual = (LongVector) decoder.readSelection(Selection.ofRows(rows, rows.length));
+                    int firstIndex = start;
+                    assertThat(Arrays.copyOf(actual.values(), actual.size()))
+                            .isEqualTo(IntStream.of(rows)
+                                    .mapToLong(row -> values[firstIndex + row])
+                                    .map(value -> type == Type.INT32 ? (int) value : value)
+                                    .toArray());
+                }
+                decoder.skipValues(count - usedCount);
+            }
+        }
+    }
+
+    @AfterEach
+    void restoreKernels() {
+        KernelSwitch.forceKernels(false);
     }
 
     @Test

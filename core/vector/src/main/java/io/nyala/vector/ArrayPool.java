@@ -57,7 +57,7 @@ public final class ArrayPool {
         return doubles.takeArray(minLength);
     }
 
-    /** Returns an array that is valid until the next call. minLength is at most SCRATCH_LENGTH. */
+    /** Returns an array that all callers share, so its content does not outlast a call of theirs. minLength is at most SCRATCH_LENGTH. */
     public long[] getScratchLongs(int minLength) {
         if (this == UNPOOLED) {
             return new long[minLength];

@@ -66,7 +66,9 @@ public final class HybridDecoder {
         Arrays.fill(bits, 0, RowBitmaps.getWordCount(count), 0);
         for (int index = 0; index < count; ) {
             int runCount = Math.min(count - index, getRunRemainder());
-            if (isPacked) {
+            if (isPacked && bitWidth == 1) {
+                copyPackedBits(expected - 1L, bits, index, runCount);
+            } else if (isPacked) {
                 matchPackedValues(expected, bits, index, runCount);
             } else if (repeatedValue == expected) {
                 RowBitmaps.appendOnes(bits, index, runCount);
@@ -236,6 +238,23 @@ public final class HybridDecoder {
         }
     }
 
+    private void copyPackedBits(long flippedBits, long[] bits, int firstBit, int count) {
+        byte[] bytes = input.bytes;
+        int start = packedStart + (packedIndex >>> 3);
+        int shift = packedIndex & 7;
+        int wordIndex = firstBit >>> 6;
+        long pendingBits = bits[wordIndex];
+        for (int offset = 0; offset < count; offset += Long.SIZE) {
+            int position = start + (offset >>> 3);
+            long word = LittleEndian.getLong(bytes, position) >>> shift
+                    | (long) bytes[position + Long.BYTES] << 1 << ~shift;
+            word = (word ^ flippedBits) & (-1L >>> -Math.min(Long.SIZE, count - offset));
+            bits[wordIndex++] = pendingBits | word << firstBit;
+            pendingBits = word >>> 1 >>> ~firstBit;
+        }
+        bits[wordIndex] = pendingBits;
+    }
+
     private void matchPackedValues(int expected, long[] bits, int firstBit, int count) {
         int valuesPerWord = UNALIGNED_WORD_BITS / bitWidth;
         long lowestBits = ((1L << (valuesPerWord * bitWidth)) - 1) / ((1L << bitWidth) - 1);
@@ -250,7 +269,7 @@ public final class HybridDecoder {
             RowBitmaps.appendBits(
                     bits,
                     firstBit + offset,
-                    bitWidth == 1 ? matches : Long.compress(matches, lowestBits),
+                    Long.compress(matches, lowestBits),
                     Math.min(valuesPerWord, count - offset));
         }
     }

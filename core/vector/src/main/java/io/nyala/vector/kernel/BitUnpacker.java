@@ -14,7 +14,7 @@ public final class BitUnpacker {
     }
 
     /** Like unpackValue, for a bitWidth of up to 64. */
-    static long unpackLong(byte[] bytes, int start, int bitWidth, int index) {
+    public static long unpackLong(byte[] bytes, int start, int bitWidth, int index) {
         long bitOffset = (long) index * bitWidth;
         int byteIndex = start + (int) (bitOffset >>> 3);
         int shift = (int) (bitOffset & 7);

@@ -36,6 +36,18 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
             long[] target,
             int targetIndex);
 
+    /** Like sumDeltas, for values of up to 32 bits and sums modulo 2^32, at twice the speed. */
+    void sumIntDeltas(
+            byte[] bytes,
+            int start,
+            int bitWidth,
+            int firstIndex,
+            int count,
+            int minDelta,
+            int lastValue,
+            int[] target,
+            int targetIndex);
+
     /**
      * Appends the result of matcher for each of count packed ids, from firstIndex, to a bitmap of firstBit bits. Returns false if
      * one of them exceeds the dictionary.
@@ -57,7 +69,7 @@ public sealed interface Kernels permits ScalarKernels, SimdKernels {
      * Returns the new count.
      *
      * @param firstRow a multiple of 64
-     * @param target has SPARE_COUNT entries after the result
+     * @param target has SPARE_COUNT entries after the result, or is values with a targetCount of 0
      */
     int compressInts(int[] values, long[] bits, int firstRow, int rowCount, int[] target, int targetCount);
 

@@ -39,10 +39,6 @@ final class ScalarKernels implements Kernels {
         if (bitWidth == 0) {
             groupedCount = count;
             fillSequence(minDelta, lastValue, target, targetIndex, targetIndex + count);
-        } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 4) {
-            groupedCount = count & -4;
-            sumDeltaQuadruples(
-                    bytes, firstBit, bitWidth, minDelta, lastValue, target, targetIndex, targetIndex + groupedCount);
         } else if (bitWidth <= MAX_SINGLE_LOAD_WIDTH / 2) {
             groupedCount = count & -2;
             sumDeltaPairs(
@@ -51,6 +47,36 @@ final class ScalarKernels implements Kernels {
         long value = groupedCount == 0 ? lastValue : target[targetIndex + groupedCount - 1];
         for (int index = groupedCount; index < count; index++) {
             value += minDelta + BitUnpacker.unpackLong(bytes, start, bitWidth, firstIndex + index);
+            target[targetIndex + index] = value;
+        }
+    }
+
+    @Override
+    public void sumIntDeltas(
+            byte[] bytes,
+            int start,
+            int bitWidth,
+            int firstIndex,
+            int count,
+            int minDelta,
+            int lastValue,
+            int[] target,
+            int targetIndex) {
+        int mask = (int) ((1L << bitWidth) - 1);
+        int value = lastValue;
+        int index = 0;
+        long bit = 8L * start + (long) firstIndex * bitWidth;
+        for (int end = bitWidth <= MAX_SINGLE_LOAD_WIDTH / 2 ? count - 1 : 0;
+                index < end;
+                index += 2, bit += 2L * bitWidth) {
+            long word = LittleEndian.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+            value += minDelta + ((int) word & mask);
+            target[targetIndex + index] = value;
+            value += minDelta + ((int) (word >>> bitWidth) & mask);
+            target[targetIndex + index + 1] = value;
+        }
+        for (; index < count; index++) {
+            value += minDelta + BitUnpacker.unpackValue(bytes, start, bitWidth, firstIndex + index);
             target[targetIndex + index] = value;
         }
     }
@@ -167,28 +193,6 @@ final class ScalarKernels implements Kernels {
         for (int index = from; index < to; index++) {
             value += delta;
             target[index] = value;
-        }
-    }
-
-    /** Takes four deltas from each word. */
-    private static void sumDeltaQuadruples(
-            byte[] bytes, long firstBit, int bitWidth, long minDelta, long lastValue, long[] target, int from, int to) {
-        long mask = (1L << bitWidth) - 1;
-        long value = lastValue;
-        long bit = firstBit;
-        for (int index = from; index < to; index += 4, bit += 4L * bitWidth) {
-            long word = LittleEndian.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7);
-            value += minDelta + (word & mask);
-            target[index] = value;
-            word >>>= bitWidth;
-            value += minDelta + (word & mask);
-            target[index + 1] = value;
-            word >>>= bitWidth;
-            value += minDelta + (word & mask);
-            target[index + 2] = value;
-            word >>>= bitWidth;
-            value += minDelta + (word & mask);
-            target[index + 3] = value;
         }
     }
 

@@ -30,6 +30,7 @@ final class SimdKernels implements Kernels {
         int count = PROBE_ROW_COUNT;
         SimdLoops.unpackInts(probeBytes, 0, 0, 1, discardedInts, 0, count);
         SimdLoops.sumDeltas(probeBytes, 0, 0, 1, 0, 0, discardedLongs, 0, count);
+        SimdLoops.sumIntDeltas(probeBytes, 0, 0, 1, 0, 0, discardedInts, 0, count);
         SimdLoops.fillSequence(0, 0, discardedLongs, 0, count);
         SimdLoops.matchPackedIds(probeBytes, 0, 0, 1, count, probeInts, 0, discardedLongs, 0);
         SimdLoops.matchPackedIdsInLargeSet(probeBytes, 0, 0, 1, count, probeInts, 0, discardedLongs, 0);
@@ -86,6 +87,32 @@ final class SimdKernels implements Kernels {
         if (simdCount < count) {
             long lastSum = simdCount == 0 ? lastValue : target[end - 1];
             SCALAR.sumDeltas(
+                    bytes, start, bitWidth, firstIndex + simdCount, count - simdCount, minDelta, lastSum, target, end);
+        }
+    }
+
+    @Override
+    public void sumIntDeltas(
+            byte[] bytes,
+            int start,
+            int bitWidth,
+            int firstIndex,
+            int count,
+            int minDelta,
+            int lastValue,
+            int[] target,
+            int targetIndex) {
+        long bit = (long) firstIndex * bitWidth;
+        int position = start + (int) (bit >>> 3);
+        int simdCount = countLoadable(bytes, position, bitWidth, roundToVectors(count, target.length - targetIndex));
+        int end = targetIndex + simdCount;
+        if (simdCount > 0) {
+            SimdLoops.sumIntDeltas(
+                    bytes, position, (int) bit & 7, bitWidth, minDelta, lastValue, target, targetIndex, end);
+        }
+        if (simdCount < count) {
+            int lastSum = simdCount == 0 ? lastValue : target[end - 1];
+            SCALAR.sumIntDeltas(
                     bytes, start, bitWidth, firstIndex + simdCount, count - simdCount, minDelta, lastSum, target, end);
         }
     }

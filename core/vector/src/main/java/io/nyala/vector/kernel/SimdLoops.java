@@ -131,6 +131,54 @@ final class SimdLoops {
         }
     }
 
+    static void sumIntDeltas(
+            byte[] bytes,
+            int start,
+            int shift,
+            int bitWidth,
+            int minDelta,
+            int lastValue,
+            int[] target,
+            int from,
+            int to) {
+        IntVector lanes = IntVector.fromArray(INTS, LANES, 0);
+        IntVector firstBits = lanes.mul(bitWidth).add(shift);
+        IntVector lowWords = firstBits.lanewise(LSHR, 5);
+        IntVector highWords = lowWords.add(1);
+        IntVector highShifts = firstBits.not();
+        IntVector lastLanes = IntVector.broadcast(INTS, LANE_COUNT - 1);
+        IntVector carry = IntVector.broadcast(INTS, lastValue);
+        int mask = ~(-1 << bitWidth);
+        int step = bitWidth * (LANE_COUNT / 8);
+        for (int index = from, position = start; index < to; index += LANE_COUNT, position += step) {
+            carry = (IntVector) INTS.vectorType().cast(carry);
+            IntVector words = ByteVector.fromArray(BYTES, bytes, position).reinterpretAsInts();
+            IntVector sums = lowWords.selectFrom(words)
+                    .lanewise(LSHR, firstBits)
+                    .or(highWords.selectFrom(words).lanewise(LSHL, 1).lanewise(LSHL, highShifts))
+                    .and(mask)
+                    .add(minDelta);
+            sums = sums.add(sums.reinterpretAsLongs().lanewise(LSHL, 32).reinterpretAsInts());
+            // A lane in the upper half of a group of 4, 8 or 16 lanes adds the last lane of the lower half.
+            sums = sums.add(lanes.and(-4)
+                    .add(1)
+                    .selectFrom(sums)
+                    .and(lanes.lanewise(LSHL, 30).lanewise(ASHR, 31)));
+            sums = sums.add(lanes.and(-8)
+                    .add(3)
+                    .selectFrom(sums)
+                    .and(lanes.lanewise(LSHL, 29).lanewise(ASHR, 31)));
+            if (LANE_COUNT == 16) {
+                sums = sums.add(lastLanes
+                        .sub(8)
+                        .selectFrom(sums)
+                        .and(lanes.lanewise(LSHL, 28).lanewise(ASHR, 31)));
+            }
+            sums.add(carry).intoArray(target, index);
+            carry = carry.add(lastLanes.selectFrom(sums));
+        }
+    }
+
     static void fillSequence(long delta, long lastValue, long[] target, int from, int to) {
         LongVector longLanes =
                 IntVector.fromArray(INTS, LANES, 0).reinterpretAsLongs().lanewise(LSHR, 33);

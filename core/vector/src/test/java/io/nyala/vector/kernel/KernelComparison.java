@@ -81,6 +81,24 @@ final class KernelComparison {
         assertThat(Arrays.copyOf(target, from + count))
                 .as("bitWidth %d", bitWidth)
                 .isEqualTo(expected);
+        if (bitWidth <= Integer.SIZE) {
+            int[] ints = new int[target.length];
+            runKernel(() -> kernels.sumIntDeltas(
+                    input.bytes,
+                    input.start,
+                    bitWidth,
+                    input.firstIndex,
+                    count,
+                    (int) minDelta,
+                    (int) lastValue,
+                    ints,
+                    from));
+            assertThat(Arrays.copyOf(ints, from + count))
+                    .as("bitWidth %d", bitWidth)
+                    .isEqualTo(LongStream.of(expected)
+                            .mapToInt(value -> (int) value)
+                            .toArray());
+        }
     }
 
     private void compareIdMatches(int bitWidth) {
