@@ -53,6 +53,11 @@ final class CachingFilter implements RowFilter {
     }
 
     @Override
+    public boolean tryMatchRows(Batch input, long[] bits) {
+        return testsColumn && filter.tryMatchRows(evaluator.evaluateBatch(input), bits);
+    }
+
+    @Override
     public byte @Nullable [] matchEntries(FlatVector dictionary, int rowCount) {
         EntrySelection selection = testsColumn && !filter.isDynamic() ? cache.findResult(dictionary, rowCount) : null;
         return selection == null ? null : selection.getEntryFlags();

@@ -9,4 +9,9 @@ public interface VectorFilter extends RuntimeFilter {
      * count. vector may also be the dictionary of a column chunk or the partition values of files.
      */
     int filterRows(Vector vector, int[] rows, int rowCount, int[] selectedRows);
+
+    /** Fills a bitmap of RowBitmaps with the accepted rows of vector, or returns false if the caller must use filterRows. */
+    default boolean tryMatchRows(Vector vector, long[] bits) {
+        return false;
+    }
 }
