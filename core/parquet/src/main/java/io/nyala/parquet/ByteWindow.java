@@ -18,6 +18,18 @@ public final class ByteWindow {
         return bytes;
     }
 
+    /** Like prepareRange, but keeps the leading bytes of the new range that this window has. Returns their count. */
+    public int advanceRange(long position, int newLength) {
+        byte[] oldBytes = bytes;
+        int oldIndex = getIndex(position);
+        int keptLength = containsRange(position, 0) ? Math.min(length - oldIndex, newLength) : 0;
+        prepareRange(position, newLength);
+        if (keptLength > 0) {
+            System.arraycopy(oldBytes, oldIndex, bytes, 0, keptLength);
+        }
+        return keptLength;
+    }
+
     /** Covers a whole file that is already in memory, without copying it. */
     public void wrapFile(byte[] content) {
         bytes = content;

@@ -33,8 +33,13 @@ public final class ChannelInput implements ParquetInput {
 
     /** Fills the first length bytes of target with the file's bytes from position. */
     public void readBytes(long position, byte[] target, int length) throws IOException {
+        readBytes(position, target, 0, length);
+    }
+
+    public void readBytes(long position, byte[] target, int targetStart, int length) throws IOException {
         for (int offset = 0; offset < length; ) {
-            ByteBuffer buffer = ByteBuffer.wrap(target, offset, Math.min(length - offset, MAX_READ_BYTES));
+            ByteBuffer buffer =
+                    ByteBuffer.wrap(target, targetStart + offset, Math.min(length - offset, MAX_READ_BYTES));
             int readCount = channel.read(buffer, position + offset);
             if (readCount < 0) {
                 throw new EOFException("the file ends at byte " + (position + offset));

@@ -13,6 +13,11 @@ public interface ParquetInput extends AutoCloseable {
      */
     void loadWindow(ByteWindow window, long position, int length);
 
+    /** Like loadWindow, for a window that is empty or has bytes of this input, which need not be read again. */
+    default void advanceWindow(ByteWindow window, long position, int length) {
+        loadWindow(window, position, length);
+    }
+
     /**
      * Starts reading the parts of ranges that earlier calls have not covered. After the future, which never fails, loadWindow
      * throws no UncachedRangeException within ranges. A failed read is reported only by a loadWindow that needs its bytes.

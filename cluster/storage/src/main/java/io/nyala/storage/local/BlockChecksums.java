@@ -112,11 +112,11 @@ public record BlockChecksums(long sizeBytes, int fileChecksum, int[] blockChecks
         return Math.min(sizeBytes, getBlockStart(position + getBlockBytes(sizeBytes) - 1));
     }
 
-    /** @param position the start of a block; the range ends at the end of one */
-    void verifyBlocks(long position, byte[] bytes, int length) throws IOException {
+    /** Verifies bytes[from..length), of which bytes[0] is at position. Those three are at the boundaries of blocks. */
+    void verifyBlocks(long position, byte[] bytes, int from, int length) throws IOException {
         int blockBytes = getBlockBytes(sizeBytes);
-        int blockIndex = (int) (position / blockBytes);
-        for (int offset = 0; offset < length; offset += blockBytes) {
+        int blockIndex = (int) ((position + from) / blockBytes);
+        for (int offset = from; offset < length; offset += blockBytes) {
             if (computeChecksum(bytes, offset, Math.min(blockBytes, length - offset)) != blockChecksums[blockIndex++]) {
                 throw new IOException("the block at byte " + (position + offset) + " does not match its checksum");
             }

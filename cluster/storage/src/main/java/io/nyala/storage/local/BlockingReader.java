@@ -12,9 +12,9 @@ record BlockingReader(ChannelInput input, Runnable beforeRead) implements RangeR
     }
 
     @Override
-    public void readBytes(long position, byte[] target, int length) throws IOException {
+    public void readBytes(long position, byte[] target, int targetStart, int length) throws IOException {
         beforeRead.run();
-        input.readBytes(position, target, length);
+        input.readBytes(position, target, targetStart, length);
     }
 
     @Override

@@ -57,7 +57,7 @@ final class NonblockingReader implements RangeReader {
     }
 
     @Override
-    public void readBytes(long firstPosition, byte[] target, int length) throws IOException {
+    public void readBytes(long firstPosition, byte[] target, int targetStart, int length) throws IOException {
         for (int offset = 0; offset < length; ) {
             long position = firstPosition + offset;
             QueuedRead next = findNextRead(position);
@@ -65,10 +65,10 @@ final class NonblockingReader implements RangeReader {
             long end = next == null ? Long.MAX_VALUE : read == null ? next.range.start() : read.range.end();
             int count = (int) Math.min(length - offset, end - position);
             boolean isRead = read == null
-                    ? readFromPageCache(position, target, offset, count, false)
+                    ? readFromPageCache(position, target, targetStart + offset, count, false)
                     : read.future.isDone()
-                            && (read.copyBytes(position, target, offset, count)
-                                    || readFromPageCache(position, target, offset, count, true));
+                            && (read.copyBytes(position, target, targetStart + offset, count)
+                                    || readFromPageCache(position, target, targetStart + offset, count, true));
             if (!isRead) {
                 throw new UncachedRangeException(ByteRange.ofLength(firstPosition, length));
             }

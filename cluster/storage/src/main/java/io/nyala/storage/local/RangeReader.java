@@ -22,8 +22,12 @@ public interface RangeReader extends AutoCloseable {
 
     long getSizeBytes();
 
-    /** Fills the first length bytes of target. A nonblocking reader may throw UncachedRangeException. */
-    void readBytes(long position, byte[] target, int length) throws IOException;
+    /** Fills length bytes of target from targetStart. A nonblocking reader may throw UncachedRangeException. */
+    void readBytes(long position, byte[] target, int targetStart, int length) throws IOException;
+
+    default void readBytes(long position, byte[] target, int length) throws IOException {
+        readBytes(position, target, 0, length);
+    }
 
     /** As ParquetInput.readRanges. */
     default CompletableFuture<?> readRanges(List<ByteRange> ranges) {

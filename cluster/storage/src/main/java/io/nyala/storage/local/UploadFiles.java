@@ -105,16 +105,16 @@ public final class UploadFiles implements RangeReader {
     }
 
     @Override
-    public void readBytes(long position, byte[] target, int length) throws IOException {
+    public void readBytes(long position, byte[] target, int targetStart, int length) throws IOException {
         for (Copy copy : copies) {
             // A blocked read may complete after target has been reused.
-            byte[] buffer = copies.size() == 1 ? target : new byte[length];
+            byte[] buffer = copies.size() == 1 && targetStart == 0 ? target : new byte[length];
             if (tryAction(copy, _ -> {
                 new ChannelInput(copy.channel.resultNow()).readBytes(position, buffer, length);
-                checksums.verifyBlocks(position, buffer, length);
+                checksums.verifyBlocks(position, buffer, 0, length);
             })) {
                 if (buffer != target) {
-                    System.arraycopy(buffer, 0, target, 0, length);
+                    System.arraycopy(buffer, 0, target, targetStart, length);
                 }
                 return;
             }

@@ -20,13 +20,19 @@ record VerifiedInput(RangeReader file, BlockChecksums checksums, Function<IOExce
 
     @Override
     public void loadWindow(ByteWindow window, long position, int length) {
+        window.clearRange();
+        advanceWindow(window, position, length);
+    }
+
+    @Override
+    public void advanceWindow(ByteWindow window, long position, int length) {
         long start = checksums.getBlockStart(position);
         long end = checksums.getBlockEnd(position + length);
         int alignedLength = (int) (end - start);
-        byte[] bytes = window.prepareRange(start, alignedLength);
+        int keptLength = (int) (checksums.getBlockStart(start + window.advanceRange(start, alignedLength)) - start);
         try {
-            file.readBytes(start, bytes, alignedLength);
-            checksums.verifyBlocks(start, bytes, alignedLength);
+            file.readBytes(start + keptLength, window.getBytes(), keptLength, alignedLength - keptLength);
+            checksums.verifyBlocks(start, window.getBytes(), keptLength, alignedLength);
         } catch (IOException e) {
             window.clearRange();
             throw failureHandler.apply(e);

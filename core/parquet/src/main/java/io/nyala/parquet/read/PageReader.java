@@ -414,7 +414,7 @@ final class PageReader {
     private void loadWindow(long position, int length) {
         ByteWindow shared = buffers.sharedWindow;
         if (shared == null || length > MAX_COPIED_BYTES) {
-            input.loadWindow(buffers.window, position, length);
+            input.advanceWindow(buffers.window, position, length);
             return;
         }
         if (!shared.containsRange(position, length)) {
