@@ -18,6 +18,9 @@ final class FilterStep {
     private static final double MAX_USEFUL_PASS_RATE = 0.9;
     private static final int MIN_SAMPLE_ROW_COUNT = 16 * Batch.TARGET_ROW_COUNT;
 
+    /** After this many row groups whose page index has excluded nothing, only one in this many is tried. */
+    private static final int PAGE_INDEX_SAMPLE_INTERVAL = 8;
+
     final ScanPredicate predicate;
 
     private final List<Expression.Column> columns;
@@ -31,6 +34,10 @@ final class FilterStep {
 
     private byte @Nullable [] lastEntryFlags;
     private boolean hasPassingEntry;
+
+    /** The row groups since the page index has last excluded a page. */
+    private int unprunedGroupCount;
+
     private long inputRowCount;
     private long outputRowCount;
 
@@ -72,6 +79,15 @@ final class FilterStep {
     void recordRows(int inputCount, int outputCount) {
         inputRowCount += inputCount;
         outputRowCount += outputCount;
+    }
+
+    /** Returns whether the page index of the next row group is worth reading. In an unsorted column it excludes nothing. */
+    boolean shouldReadPageIndex() {
+        return unprunedGroupCount < PAGE_INDEX_SAMPLE_INTERVAL || unprunedGroupCount % PAGE_INDEX_SAMPLE_INTERVAL == 0;
+    }
+
+    void recordRowGroup(boolean hasExcludedPage) {
+        unprunedGroupCount = hasExcludedPage ? 0 : unprunedGroupCount + 1;
     }
 
     double getRank() {

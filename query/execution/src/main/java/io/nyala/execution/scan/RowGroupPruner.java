@@ -130,15 +130,18 @@ final class RowGroupPruner {
         RowSelection rows = new RowSelection(0, rowGroup.rowCount());
         for (FilterStep step : rowGroup.rowCount() < MIN_PAGE_INDEX_ROW_COUNT ? List.<FilterStep>of() : activeSteps) {
             BoundsEvaluator evaluator = step.getBoundsEvaluator();
-            if (evaluator.getUsedColumnIndexes().length == 1) {
+            boolean hasExcludedPage = false;
+            if (evaluator.getUsedColumnIndexes().length == 1 && step.shouldReadPageIndex()) {
                 int columnIndex = evaluator.getUsedColumnIndexes()[0];
                 for (ValueBounds.OfPage page : columns[columnIndex].readPageBounds(input, rowGroup)) {
                     columnBounds[columnIndex] = page.bounds();
                     if (evaluator.evaluateCondition(columnBounds) == Outcome.NO_ROW) {
                         rows.removeRange(page.firstRow(), page.endRow());
+                        hasExcludedPage = true;
                     }
                 }
             }
+            step.recordRowGroup(hasExcludedPage);
         }
         return rows;
     }
