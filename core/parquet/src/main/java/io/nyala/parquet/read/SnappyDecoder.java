@@ -246,7 +246,7 @@ final class SnappyDecoder {
         int literalLength = (source[from] >>> 2 & 3) + 1;
         long literalMask = ~(-1L << (8 * literalLength));
         long tagMask = 0xFFFF00L << (8 * literalLength) | 0xFF;
-        long copyTag = Long.BYTES << 8 | (4 - literalLength) << 2 | COPY_WITH_SHORT_OFFSET;
+        long copyTag = Long.BYTES << 8 | (4L - literalLength) << 2 | COPY_WITH_SHORT_OFFSET;
         long tags = copyTag << (8 * literalLength + 8) | (literalLength - 1L) << 2;
         long highBytes = LittleEndian.getLong(target, to - Long.BYTES) & ~literalMask;
         int end = Math.min(targetLimit, to + sourceLimit - from);
