@@ -1,16 +1,28 @@
 package io.nyala.parquet;
 
+import java.util.function.IntFunction;
+
 /** A range of a file in memory. It reuses its array from one range to the next. */
 public final class ByteWindow {
+    private final IntFunction<byte[]> allocator;
     private byte[] ownBytes = new byte[0];
     private byte[] bytes = ownBytes;
     private long firstPosition;
     private int length;
 
+    public ByteWindow() {
+        this(byte[]::new);
+    }
+
+    /** @param allocator returns an array of at least the given length, with any content */
+    public ByteWindow(IntFunction<byte[]> allocator) {
+        this.allocator = allocator;
+    }
+
     /** Returns an array whose first newLength bytes the caller fills with the file's bytes from position. */
     public byte[] prepareRange(long position, int newLength) {
         if (ownBytes.length < newLength) {
-            ownBytes = new byte[newLength + newLength / 4];
+            ownBytes = allocator.apply(newLength + newLength / 4);
         }
         bytes = ownBytes;
         firstPosition = position;

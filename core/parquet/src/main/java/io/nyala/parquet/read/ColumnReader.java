@@ -17,6 +17,7 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +142,7 @@ public final class ColumnReader {
                     type,
                     leaf.column.valueLevel(),
                     nullMerger,
-                    leaf.buffers.pool);
+                    leaf.buffers);
         } else {
             nestedReader.openRowGroup(input, rowGroup, verifiesCrc, seeksPages);
             chunkReader = nestedReader;
@@ -179,6 +180,16 @@ public final class ColumnReader {
         if (nestedReader == null) {
             leaves.getFirst().buffers.pool = pool;
         }
+    }
+
+    /** @param allocator returns an array of at least the given length, with any content; only transient vectors refer to it */
+    public void setAllocator(IntFunction<byte[]> allocator) {
+        leaves.forEach(leaf -> leaf.buffers.allocator = allocator);
+    }
+
+    /** Declares that the caller reads no vector, except for its dictionary, after the next call that reads or matches rows. */
+    public void allowTransientVectors() {
+        leaves.forEach(leaf -> leaf.buffers.allowsTransientVectors = true);
     }
 
     /**
@@ -235,7 +246,11 @@ public final class ColumnReader {
     public List<ValueBounds.OfPage> readPageBounds(ParquetInput input, RowGroup rowGroup) {
         return statistics == null
                 ? List.of()
-                : statistics.readPageBounds(input, getChunk(rowGroup), rowGroup.rowCount());
+                : statistics.readPageBounds(
+                        input,
+                        getChunk(rowGroup),
+                        rowGroup.rowCount(),
+                        leaves.getFirst().buffers.createWindow());
     }
 
     /** Returns false if the row group's Bloom filter proves that it has none of values, which have this reader's type. */

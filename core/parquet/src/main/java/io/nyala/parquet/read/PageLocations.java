@@ -25,10 +25,11 @@ final class PageLocations {
     }
 
     /** Returns null unless the index lists adjacent pages that end with chunk, and divides rowCount rows among them. */
-    static @Nullable PageLocations readLocations(ParquetInput input, ColumnChunk chunk, int rowCount) {
+    static @Nullable PageLocations readLocations(
+            ParquetInput input, ColumnChunk chunk, int rowCount, ByteWindow window) {
         List<PageLocation> pages;
         try {
-            pages = readOffsetIndex(input, chunk, new ByteWindow());
+            pages = readOffsetIndex(input, chunk, window);
         } catch (ParquetFormatException _) {
             return null;
         }

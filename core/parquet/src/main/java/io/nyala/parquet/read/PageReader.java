@@ -81,6 +81,7 @@ final class PageReader {
 
     private Checkpoint currentPage;
     private int retryRow;
+    private boolean hasTransientText;
     private boolean needsLocations;
     private boolean hasReadLocations;
     private @Nullable PageLocations locations;
@@ -209,8 +210,18 @@ final class PageReader {
         }
     }
 
-    /** Decompresses the current page. The result is valid until the next seekPage or advancePage. */
+    /** Decompresses the current page. The result is valid until the next seekPage or advancePage, and its vectors for good. */
     DataPage loadPage() {
+        return loadPage(false);
+    }
+
+    /** Whether the vectors of the page of loadPage refer to an array that the next page overwrites. */
+    boolean hasTransientText() {
+        return hasTransientText;
+    }
+
+    /** @param prefersTransientText whether hasTransientText may become true */
+    DataPage loadPage(boolean prefersTransientText) {
         int repetitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.repetitionLevel());
         int definitionWidth = Integer.SIZE - Integer.numberOfLeadingZeros(column.valueLevel());
         if (header.getType() == PageType.DATA_PAGE_V2) {
@@ -218,14 +229,15 @@ final class PageReader {
             int repetitionBytes = page.getRepetition_levels_byte_length();
             int definitionBytes = page.getDefinition_levels_byte_length();
             CompressionCodec codec = page.isIs_compressed() ? chunk.codec() : CompressionCodec.UNCOMPRESSED;
-            ByteCursor body = readBody(codec, (long) repetitionBytes + definitionBytes, page.getEncoding());
+            ByteCursor body =
+                    readBody(codec, (long) repetitionBytes + definitionBytes, page.getEncoding(), prefersTransientText);
             return new DataPage(
                     new HybridDecoder(body.readSection(repetitionBytes), repetitionWidth),
                     new HybridDecoder(body.readSection(definitionBytes), definitionWidth),
                     createDecoder(page.getEncoding(), body, page.getNum_values()));
         }
         DataPageHeader page = header.getData_page_header();
-        ByteCursor body = readBody(chunk.codec(), 0, page.getEncoding());
+        ByteCursor body = readBody(chunk.codec(), 0, page.getEncoding(), prefersTransientText);
         return new DataPage(
                 readLevels(body, repetitionWidth, page.getRepetition_level_encoding()),
                 readLevels(body, definitionWidth, page.getDefinition_level_encoding()),
@@ -238,7 +250,7 @@ final class PageReader {
 
     private @Nullable PageLocations findLocations() {
         if (needsLocations && !hasReadLocations) {
-            locations = PageLocations.readLocations(input, chunk, rowCount);
+            locations = PageLocations.readLocations(input, chunk, rowCount, buffers.createWindow());
             hasReadLocations = true;
         }
         return locations;
@@ -314,7 +326,7 @@ final class PageReader {
         checkFormat(
                 count >= 0 && count <= header.getUncompressed_page_size() / minValueBytes + 1,
                 "a dictionary has more values than bytes");
-        ByteCursor body = readBody(chunk.codec(), 0, Encoding.PLAIN);
+        ByteCursor body = readBody(chunk.codec(), 0, Encoding.PLAIN, false);
         FlatVector entries =
                 converter.convertValues(createPhysicalDecoder(Encoding.PLAIN, body, count, ArrayPool.UNPOOLED)
                         .readValues(count)
@@ -325,7 +337,8 @@ final class PageReader {
     }
 
     /** @param levelBytes the length of the uncompressed prefix */
-    private ByteCursor readBody(CompressionCodec codec, long levelBytes, Encoding encoding) {
+    private ByteCursor readBody(
+            CompressionCodec codec, long levelBytes, Encoding encoding, boolean prefersTransientText) {
         int sourceLength = header.getCompressed_page_size();
         int targetLength = header.getUncompressed_page_size();
         checkFormat(
@@ -341,17 +354,19 @@ final class PageReader {
             crc.update(source.bytes(), source.start(), sourceLength);
             checkFormat((int) crc.getValue() == header.getCrc(), "a page does not match its CRC");
         }
-        // Text vectors refer to the page's array, so that array cannot be reused.
-        boolean isRetained = converter.retainsBytes() && !usesDictionary(encoding);
+        // Text vectors refer to the page's array.
+        boolean isText = converter.retainsBytes() && !usesDictionary(encoding);
+        hasTransientText = isText && prefersTransientText && targetLength <= ReadBuffers.MAX_REUSED_TEXT_BYTES;
         int paddedLength = targetLength + ByteCursor.PADDING_BYTES;
-        buffers.textPageBytes = isRetained ? paddedLength : 0;
-        if (!isRetained
+        buffers.textPageBytes = 0;
+        if ((!isText || hasTransientText)
                 && codec == CompressionCodec.UNCOMPRESSED
                 && sourceLength == targetLength
                 && paddedLength <= source.bytes().length - source.start()) {
             return new ByteCursor(source.bytes(), source.start(), source.start() + sourceLength);
         }
-        byte[] bytes = isRetained ? new byte[paddedLength] : buffers.getPageBytes(paddedLength);
+        byte[] bytes =
+                isText ? buffers.getTextBytes(paddedLength, hasTransientText) : buffers.getPageBytes(paddedLength);
         System.arraycopy(source.bytes(), source.start(), bytes, 0, (int) levelBytes);
         if (targetLength > levelBytes) {
             Range input = source.skipBytes((int) levelBytes);

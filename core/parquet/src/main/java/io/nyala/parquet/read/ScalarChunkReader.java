@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a column that has one value or NULL per row. A page without a selected row is never decompressed. */
 final class ScalarChunkReader implements ChunkReader {
+    /** If at most one in this many rows is selected, copying their text costs less than a new array for the page. */
+    private static final int MIN_ROWS_PER_COPIED_TEXT = 8;
+
     private final PageReader pages;
     private final DataType type;
     private final int valueLevel;
     private final NullMerger nullMerger;
     private final ArrayPool pool;
+    private final boolean allowsTransientVectors;
     private @Nullable DataPage page;
     private long pageEndRow;
 
@@ -33,8 +37,9 @@ final class ScalarChunkReader implements ChunkReader {
     private @Nullable DictionaryIdDecoder matchIds;
     private int matchRow;
 
-    ScalarChunkReader(PageReader pages, DataType type, int valueLevel, NullMerger nullMerger, ArrayPool pool) {
-        this.pool = pool;
+    ScalarChunkReader(PageReader pages, DataType type, int valueLevel, NullMerger nullMerger, ReadBuffers buffers) {
+        pool = buffers.pool;
+        allowsTransientVectors = buffers.allowsTransientVectors;
         this.pages = pages;
         this.type = type;
         this.valueLevel = valueLevel;
@@ -45,24 +50,27 @@ final class ScalarChunkReader implements ChunkReader {
     public Vector readRows(int firstRow, Selection selection) {
         pages.setRetryRow(firstRow);
         seekPage(firstRow + selection.getFirstRow());
+        loadPage(selection);
         if (decoderRow <= firstRow && (long) firstRow + selection.getRowCount() <= pageEndRow && selection.isDense()) {
-            return readFromPage(firstRow, selection);
+            return copyText(readFromPage(firstRow, selection), allowsTransientVectors);
         }
         int[] selectedRows = selection.getRows();
         int selectedCount = selection.getSize();
         if (decoderRow <= firstRow && firstRow + selectedRows[selectedCount - 1] < pageEndRow) {
-            return readFromPage(firstRow, Selection.ofRows(selectedRows, selectedCount));
+            return copyText(
+                    readFromPage(firstRow, Selection.ofRows(selectedRows, selectedCount)), allowsTransientVectors);
         }
         List<Vector> parts = new ArrayList<>();
         for (int index = 0; index < selectedCount; ) {
             int partOffset = selectedRows[index];
             seekPage(firstRow + partOffset);
+            loadPage(selection);
             int[] partRows = new int[(int) Math.min(selectedCount - index, pageEndRow - firstRow - partOffset)];
             int partCount = 0;
             for (; index < selectedCount && firstRow + selectedRows[index] < pageEndRow; index++) {
                 partRows[partCount++] = selectedRows[index] - partOffset;
             }
-            parts.add(readFromPage(firstRow + partOffset, Selection.ofRows(partRows, partCount)));
+            parts.add(copyText(readFromPage(firstRow + partOffset, Selection.ofRows(partRows, partCount)), false));
         }
         return parts.size() == 1 ? parts.getFirst() : concatenateParts(parts, selectedCount);
     }
@@ -109,8 +117,26 @@ final class ScalarChunkReader implements ChunkReader {
     }
 
     private DataPage loadPage() {
-        page = page == null ? pages.loadPage() : page;
+        page = page == null ? pages.loadPage(allowsTransientVectors) : page;
         return page;
+    }
+
+    /** @param selection the first one that is read from the page */
+    private void loadPage(Selection selection) {
+        if (page == null) {
+            page = pages.loadPage(allowsTransientVectors
+                    || selection.getSize() <= selection.getRowCount() / MIN_ROWS_PER_COPIED_TEXT);
+        }
+    }
+
+    /** Returns values, which come from the current page, or a copy if they are transient and may not be. */
+    private Vector copyText(Vector values, boolean mayBeTransient) {
+        if (mayBeTransient || !pages.hasTransientText()) {
+            return values;
+        }
+        VectorBuilder builder = VectorBuilder.create(type, values.size());
+        builder.appendVector(values);
+        return builder.build();
     }
 
     private void skipRows(DataPage decoders, int rowCount) {

@@ -62,11 +62,10 @@ final class StatisticsReader {
     }
 
     /** Returns an empty list if the chunk has no consistent page index. */
-    List<ValueBounds.OfPage> readPageBounds(ParquetInput input, ColumnChunk chunk, int rowCount) {
+    List<ValueBounds.OfPage> readPageBounds(ParquetInput input, ColumnChunk chunk, int rowCount, ByteWindow window) {
         if (chunk.columnIndexLength() == 0) {
             return List.of();
         }
-        ByteWindow window = new ByteWindow();
         List<PageLocation> locations = PageLocations.readOffsetIndex(input, chunk, window);
         if (!window.containsRange(chunk.columnIndexPosition(), chunk.columnIndexLength())) {
             input.loadWindow(window, chunk.columnIndexPosition(), chunk.columnIndexLength());

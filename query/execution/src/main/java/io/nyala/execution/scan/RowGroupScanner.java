@@ -65,6 +65,7 @@ final class RowGroupScanner {
     private final RowGroupPruner pruner;
     private final StepDecoder decoder;
     private final ArrayPool pool;
+    private final ScanBuffers buffers;
     private final boolean hasManyFiles;
     private final long maxPlannedBytes;
     private final List<FilterStep> steps = new ArrayList<>();
@@ -86,9 +87,14 @@ final class RowGroupScanner {
         this.maxPlannedBytes = maxPlannedBytes;
         hasManyFiles = fileCount > 1;
         this.program = program;
-        columns = program.scanColumns.stream()
-                .map(column -> new ScanColumnSource(column, pool))
-                .toArray(ScanColumnSource[]::new);
+        buffers = ScanBuffers.acquireBuffers(fileCount);
+        columns = new ScanColumnSource[program.scanColumns.size()];
+        boolean[] isOutput = new boolean[columns.length];
+        for (int index : program.outputIndexes) {
+            isOutput[index] = true;
+        }
+        Arrays.setAll(
+                columns, index -> new ScanColumnSource(program.scanColumns.get(index), isOutput[index], pool, buffers));
         pruner = new RowGroupPruner(program, columns, hasManyFiles);
         decoder = new StepDecoder(columns, program.outputIndexes, activeSteps, pool);
         for (ScanPredicate predicate : program.rowPredicates) {
@@ -139,6 +145,7 @@ final class RowGroupScanner {
      */
     @Nullable
     Batch readBatch(RowGroupPart part, boolean consumesBatch) {
+        buffers.filterPool.recycleArrays();
         if (part != openPart && !startPart(part)) {
             return null;
         } else if (part.stage == Stage.PROBING) {
@@ -184,6 +191,16 @@ final class RowGroupScanner {
         }
         part.stage = Stage.READING;
         return planPages(part, readers, part.nextRow, missedRange);
+    }
+
+    /** Frees the arrays that the next step can allocate again. */
+    void dropArrays() {
+        buffers.dropArrays();
+    }
+
+    /** Call it once. This scanner is unusable afterwards. */
+    void releaseBuffers() {
+        buffers.releaseBuffers();
     }
 
     long getRetainedBytes() {

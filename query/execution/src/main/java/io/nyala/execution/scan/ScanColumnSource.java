@@ -32,7 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class ScanColumnSource {
     private final ScanColumn column;
     private final DataType type;
+    private final boolean isOutput;
     private final ArrayPool pool;
+    private final ScanBuffers buffers;
 
     /** Kept from file to file with its buffers, for as long as the files store the column alike. */
     private @Nullable ColumnReader reader;
@@ -58,8 +60,10 @@ final class ScanColumnSource {
     /** The index in the file of the open row group's first row. */
     private long firstRowIndex;
 
-    ScanColumnSource(ScanColumn column, ArrayPool pool) {
-        this.pool = pool;
+    ScanColumnSource(ScanColumn column, boolean isOutput, ArrayPool outputPool, ScanBuffers buffers) {
+        this.isOutput = isOutput;
+        this.buffers = buffers;
+        pool = isOutput ? outputPool : buffers.filterPool;
         this.column = column;
         this.type = column.column().type();
     }
@@ -107,6 +111,10 @@ final class ScanColumnSource {
             }
             reader = new ColumnReader(selected, type, ReadOptions.requiresExactValues(options));
             reader.setArrayPool(pool);
+            reader.setAllocator(buffers::takeBytes);
+            if (!isOutput) {
+                reader.allowTransientVectors();
+            }
             reader.setMaxPageBytes(maxPageBytes);
             readerColumn = stored;
             validatesText = split.file().isExternal()

@@ -115,6 +115,9 @@ final class ScanSource implements Source {
         if (!readyFuture.isDone()) {
             // Like a batch in flight, the arrays have no reservation, so an instance does not keep them while it waits.
             pool.detachArrays();
+            if (scanner != null) {
+                scanner.dropArrays();
+            }
         }
         return readyFuture;
     }
@@ -135,6 +138,8 @@ final class ScanSource implements Source {
         inFlightMemory.close();
         if (scanner != null) {
             scanner.reportCounters(context);
+            scanner.releaseBuffers();
+            scanner = null;
         }
         if (diskWaitCount > 0) {
             context.addToCounter("disk waits", diskWaitCount);

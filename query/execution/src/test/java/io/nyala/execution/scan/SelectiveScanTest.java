@@ -3,6 +3,12 @@ package io.nyala.execution.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.nyala.execution.TestEngine;
+import io.nyala.execution.filter.BitmapFilter;
+import io.nyala.execution.filter.ColumnFilter;
+import io.nyala.execution.filter.KeyBitmap;
+import io.nyala.execution.hash.LongRange;
+import io.nyala.execution.memory.MemoryPool;
+import io.nyala.execution.memory.MemoryReservation;
 import io.nyala.function.expression.ComparisonOperator;
 import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
@@ -19,6 +25,7 @@ import io.nyala.plan.PlanNode;
 import io.nyala.storage.local.OpenFile;
 import io.nyala.vector.ArrayPool;
 import io.nyala.vector.Batch;
+import io.nyala.vector.LongVector;
 import io.nyala.vector.kernel.KernelSwitch;
 import io.nyala.vector.type.DataType;
 import java.io.IOException;
@@ -45,6 +52,8 @@ class SelectiveScanTest {
     private static final List<Column> COLUMNS = new ArrayList<>();
     private static final List<List<Object>> ROWS = new ArrayList<>();
 
+    private static final List<Column> KEY_COLUMNS = new ArrayList<>();
+
     private static byte[] content;
 
     private final Random random = new Random(2);
@@ -61,6 +70,7 @@ class SelectiveScanTest {
             addColumn(DataType.INTEGER, isNull, _ -> values.nextLong(800));
             addColumn(DataType.INTEGER, isNull, row -> row % 4000 < 2000 ? row / 700L : values.nextLong(50));
             addColumn(DataType.INTEGER, isNull, _ -> values.nextLong(-30_000, 30_000));
+            KEY_COLUMNS.addAll(COLUMNS.subList(COLUMNS.size() - 6, COLUMNS.size()));
             addColumn(DataType.INTEGER, isNull, _ -> (long) values.nextInt());
             addColumn(DataType.BIGINT, isNull, _ -> values.nextLong(1L << 40));
             addColumn(DataType.BIGINT, isNull, _ -> values.nextLong());
@@ -69,6 +79,7 @@ class SelectiveScanTest {
             addColumn(DataType.TEXT, isNull, _ -> "kind" + values.nextInt(20));
             addColumn(DataType.TEXT, isNull, _ -> "code" + values.nextInt());
         }
+        addColumn(DataType.TEXT, row -> row % 7 == 0, _ -> "a compressible prefix of the value " + values.nextInt());
         Path path = directory.resolve("file");
         List<DataType> types = listTypes(COLUMNS);
         try (BatchFileWriter writer =
@@ -118,10 +129,37 @@ class SelectiveScanTest {
         }
     }
 
-    private record Condition(Column column, Expression expression, IntPredicate test) {}
+    private record Condition(Column column, Expression expression, List<ColumnFilter> filters, IntPredicate test) {
+        Condition(Column column, Expression expression, IntPredicate test) {
+            this(column, expression, List.of(), test);
+        }
+    }
+
+    /** Returns a runtime filter on a column of small integers. It rejects most rows, since the scan may ignore one that does not. */
+    private Condition createKeyFilter(Column column) {
+        long[] keys = IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> (Long) getValue(column, row))
+                .filter(key -> key != null && key % 3 == 1)
+                .mapToLong(key -> key)
+                .toArray();
+        LongVector vector = new LongVector(keys, null, keys.length);
+        LongRange range = LongRange.of(vector, keys.length);
+        MemoryReservation reservation = new MemoryPool(1 << 24)
+                .createSharedReservation("bitmap", () -> CompletableFuture.completedFuture(null));
+        KeyBitmap bitmap = KeyBitmap.allocateBitmap(List.of(vector), keys.length, range, Long.MAX_VALUE, reservation);
+        bitmap.addValues(vector, 0, keys.length, false);
+        return new Condition(
+                column,
+                Literal.TRUE,
+                List.of(new ColumnFilter(column, new BitmapFilter(bitmap, range))),
+                row -> getValue(column, row) instanceof Long key && key % 3 == 1);
+    }
 
     private Condition createCondition() {
         Column column = COLUMNS.get(random.nextInt(COLUMNS.size()));
+        if (KEY_COLUMNS.contains(column) && random.nextInt(4) == 0) {
+            return createKeyFilter(column);
+        }
         Object constant = getValue(column, random.nextInt(ROW_COUNT));
         if (constant == null || random.nextInt(10) == 0) {
             Expression isNull = new Expression.IsNull(column);
@@ -156,7 +194,11 @@ class SelectiveScanTest {
                 conditions.stream().map(Condition::expression).toList());
         ArrayPool pool = new ArrayPool();
         RowGroupScanner scanner = new RowGroupScanner(
-                new ScanProgram(new PlanNode.TableScan(0, 0, "t", scanColumns, filter, outputs, false), List.of()),
+                new ScanProgram(
+                        new PlanNode.TableScan(0, 0, "t", scanColumns, filter, outputs, false),
+                        conditions.stream()
+                                .flatMap(condition -> condition.filters.stream())
+                                .toList()),
                 TestEngine.CONTEXT,
                 1,
                 1 << 20,
@@ -171,19 +213,30 @@ class SelectiveScanTest {
                 new OpenFile(new MemoryInput(content), footer));
         List<DataType> types = listTypes(outputs);
         List<List<Object>> rows = new ArrayList<>();
+        boolean retainsBatches = random.nextBoolean();
+        List<Batch> retainedBatches = new ArrayList<>();
         // The second part starts in the middle of a page.
         int middleRow = 1 + random.nextInt(ROW_COUNT - 1);
         for (int[] range : new int[][] {{0, middleRow}, {middleRow, ROW_COUNT}}) {
             RowGroupPart part = new RowGroupPart(footer.rowGroups().getFirst(), 0, range[0], range[1]);
             while (!part.isFinished()) {
                 Batch batch = scanner.readBatch(part, true);
-                for (int row = 0; batch != null && row < batch.rowCount(); row++) {
-                    rows.add(batch.getRow(types, row));
+                if (batch != null && retainsBatches) {
+                    retainedBatches.add(batch);
+                    pool.detachArrays();
+                } else if (batch != null) {
+                    addRows(batch, types, rows);
                 }
                 pool.recycleArrays();
             }
         }
+        scanner.releaseBuffers();
+        retainedBatches.forEach(batch -> addRows(batch, types, rows));
         return rows;
+    }
+
+    private static void addRows(Batch batch, List<DataType> types, List<List<Object>> rows) {
+        IntStream.range(0, batch.rowCount()).forEach(row -> rows.add(batch.getRow(types, row)));
     }
 
     private static void addColumn(DataType type, IntPredicate isNull, IntFunction<Object> generator) {
