@@ -88,6 +88,8 @@ final class SnappyDecoder {
                 decodeWithoutBranches();
             } else if (!tryDecodeWords()) {
                 decodeShortElements();
+                // It may have stopped between a literal and its copy.
+                wordCreditBytes = 2 * MIN_WORD_RUN_BYTES;
             }
             decodeElement();
         }
@@ -177,11 +179,7 @@ final class SnappyDecoder {
                 break;
             }
             if (kind == LITERAL) {
-                LittleEndian.putLong(target, to, LittleEndian.getLong(source, from + 1));
-                LittleEndian.putLong(target, to + 8, LittleEndian.getLong(source, from + 9));
-                if (length > 16) {
-                    copyWords(source, from + 17, target, to + 16, length - 16);
-                }
+                System.arraycopy(source, from + 1, target, to, MAX_COPY_LENGTH);
                 from += length + 1;
             } else {
                 int offset = (fields >>> 8) | (((int) word >>> 8) & ~(-1 << (kind << 3)));
