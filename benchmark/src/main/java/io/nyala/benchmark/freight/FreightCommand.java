@@ -15,6 +15,7 @@ import io.nyala.benchmark.freight.peer.CompareCommand;
 import io.nyala.benchmark.freight.phase.PhaseOptions;
 import io.nyala.benchmark.freight.plan.PlansCommand;
 import io.nyala.benchmark.freight.slice.SliceCommand;
+import io.nyala.benchmark.freight.slice.TemplatesCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "freight",
         description = "The benchmark of the main job",
-        subcommands = {CompareCommand.class, CacheCommand.class, PlansCommand.class, SliceCommand.class})
+        subcommands = {
+            CompareCommand.class,
+            CacheCommand.class,
+            PlansCommand.class,
+            SliceCommand.class,
+            TemplatesCommand.class
+        })
 public final class FreightCommand {
     private static final String URLS_DESCRIPTION = "A file with the SQL URL of one worker per line";
 
