@@ -71,8 +71,8 @@ public final class TrainingRun {
         try (PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4)) {
             logStep(1, "starting a temporary cluster");
             ClusterDirectory directory = new ClusterDirectory(root);
-            ClusterSpec spec =
-                    ClusterSpec.create(new ClusterOptions(WORKER_COUNT, 3, ports.getBasePort(), null, Map.of("bootstrap-workers", "1")));
+            ClusterSpec spec = ClusterSpec.create(
+                    new ClusterOptions(WORKER_COUNT, 3, ports.getBasePort(), null, Map.of("bootstrap-workers", "1")));
             directory.writeSpec(spec);
             List<Daemon> daemons = startDaemons(directory, spec);
             ClusterLauncher launcher = new ClusterLauncher(directory);
