@@ -38,3 +38,23 @@ The announcement and the answer to a probe each have one more field, which 0.5 n
 
 **Test.** `SilentWorkersTest.errorComesWithinTheDeadlineOfOneFaultThatSeveralAttemptsMeet`, which takes 15.5 s on 0.5, and `IsolatedCoordinatorTest`. Its cases of two queries and of cut links were known-bug tests; two more check that a long third attempt, and a later query, still answer.
 `CatalogCallsTest.timeThatOverlapsAnOutageOfTheWitnessesCounts` and `CommitOutcomeSimulationTest.workerLearnsTheAgeOfAnOutageOfTheWitnesses` were written with the rule, and never ran without it.
+
+## Writes that failed after 15 to 19 s
+
+A later check recorded upserts on healthy coordinators that failed with 57P03 or 40003 after 15.0 to 19.0 s. Its records were not kept, so the checker ran again on 0.6: seed 7021, four workers on three shared cores, 18 partitions and pauses.
+
+**Most were within the promise.** Five statements failed after 15.3 to 16.4 s. All five were upserts that had begun 2.7 to 4.2 s before the fault, and failed 12.2 to 12.8 s after it; four of them in a request for a lock.
+
+**One sum was not.** Time spent executing counted only during an outage of the witnesses, which a leader announces. A coordinator that hears no leader gets no announcement. So a fault of a worker and the catalog cost up to 7 s
+on the silent replica and then 12 s in the commit. That fits 18.8 and 19.0 s, which is an inference: the run did not meet the case, and a scripted one failed 17.5 s after the fault.
+
+**Fix.** `getCommitOutageNanos` is the time since the worker last heard a leader with witnesses. It includes the silence of a connection that is still open, since the commit often starts just before that is closed.
+The fence of a restart, and the one after a key lock, end with the same limit. The first fence of a statement does not: at Parse or Describe the statement's start is that of the previous one, and reads must keep their 12 s.
+
+**Cost.** A long write that reaches its commit in an outage of the catalog waits until the outage is 13.5 s old, and no longer a further 12 s.
+
+**Checker.** `P4.late_error` reports an error of an outage over 15 s after the later of the last fault's start and the statement's, with no allowance for locks. It reports nothing in the run above.
+
+**Left** (from the code). After a lock wait or a failed shared commit, a statement can still meet silent workers that are not marked dead.
+
+**Tests.** `IsolatedCoordinatorTest.writeThatLosesAWorkerAndTheCatalogFailsWithinTheDeadline` is the scripted case. `CommitOutcomeSimulationTest` and `CatalogCallsTest` have the age of the outage and the fence.

@@ -115,6 +115,12 @@ def add_slow_statement(history: History, kind: str, request: Fields, faulty_name
     history.faults.append(Fault("mixed_kill", faulty_names, 1e6, 1e6 + 1))
 
 
+def add_late_error_of_concurrent_writers(history: History) -> None:
+    """Each could have waited for the other's lock, so neither exceeds the limit of its duration."""
+    for _ in range(2):
+        add_slow_statement(history, "lock", {"tables": ["lock_a"]}, ["worker-2"])
+
+
 def add_deadlock_victim(history: History, other_tables: list[str], other_end_time: float) -> None:
     """Adds a transaction that holds lock_a and fails with 40P01 on lock_b at 1e6 + 5 s, and one that locks other_tables."""
     victim = Operation(
@@ -261,6 +267,7 @@ MAIN_PLANTS: list[Plant] = [
     ("G11.duration", lambda history: add_slow_statement(history, "lock", {"tables": ["lock_a"]}, ["catalog-1"])),
     ("P4.duration", lambda history: add_slow_statement(history, "read", {}, ["worker-2"])),
     ("P4.duration", lambda history: add_slow_statement(history, "read", {}, ["worker-1"])),
+    ("P4.late_error", add_late_error_of_concurrent_writers),
     ("T12.false_deadlock", change_error_to_deadlock),
     ("T12.false_deadlock", lambda history: add_deadlock_victim(history, ["lock_a", "lock_b"], 1e6 + 6)),
     ("T12.false_deadlock", lambda history: add_deadlock_victim(history, ["lock_b", "lock_c"], 1e6 + 6)),

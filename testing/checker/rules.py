@@ -15,7 +15,7 @@ from pathlib import Path
 from bulk_workload import EXPECTED_FINGERPRINT
 from cluster import DEFAULT_GRACE_PERIOD_SECONDS
 from expiry_workload import check_expiry
-from history import History, Operation, load_history
+from history import Fault, History, Operation, load_history
 from large_workload import compute_groups
 from locks import has_concurrent_writer, has_wait_cycle
 from reads import UNKNOWN_VERSION
@@ -338,6 +338,17 @@ def check_availability(history: History) -> Iterator[Violation]:
         )
         if not is_coordinator_frozen and exceeds_statement_limit(history, operation, seconds):
             yield "P4.duration" if faulty_workers else "G11.duration", f"{seconds} s: {context}"
+        if not is_coordinator_frozen and (delay := measure_error_delay(operation, faults)) > MAX_STATEMENT_SECONDS:
+            yield "P4.late_error", f"{delay:.2f} s after the fault: {context}"
+
+
+def measure_error_delay(operation: Operation, faults: list[Fault]) -> float:
+    """Returns the seconds until the error of an outage from the last of faults, or from the failed statement's start if later."""
+    if not faults or not operation.statement_times or operation.outcome == "ok":
+        return 0
+    if operation.sql_state not in OUTAGE_STATES:
+        return 0
+    return min(operation.statement_times[-1][1], operation.end_time - max(fault.start_time for fault in faults))
 
 
 def exceeds_statement_limit(history: History, operation: Operation, seconds: float) -> bool:

@@ -91,8 +91,8 @@ public interface MetadataService {
         return true;
     }
 
-    /** Returns for about how long the catalog has lacked a majority of the witnesses, or 0 if it has not said so. Never blocks. */
-    default long getWitnessOutageNanos() {
+    /** Returns for about how long this worker has heard no leader that has a majority of the witnesses. Never blocks. */
+    default long getCommitOutageNanos() {
         return 0;
     }
 

@@ -45,6 +45,12 @@ final class CatalogLink implements AutoCloseable {
     /** The leader notices a silent witness this long after its last report. */
     private static final long WITNESS_DETECTION_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** A connection to a healthy leader is silent for less between two pings. */
+    private static final long MIN_OUTAGE_SILENCE_NANOS = Duration.ofMillis(1500).toNanos();
+
+    /** A leader steps down at most this long after it has lost the other replicas. */
+    private static final long STEP_DOWN_NANOS = Duration.ofMillis(2500).toNanos();
+
     private final RpcTransport transport;
     private final ControlLoop controlLoop;
     private final List<Endpoint> endpoints;
@@ -57,8 +63,8 @@ final class CatalogLink implements AutoCloseable {
     /** The last time at which the leader changed, or a replica answered on a new connection or began to lead. */
     private volatile long progressNanos;
 
-    /** Null unless the leader lacks witnesses. */
-    private volatile @Nullable Long witnessOutageStartNanos;
+    /** Null while a leader serves that has its witnesses. */
+    private volatile @Nullable Long commitOutageStartNanos;
 
     private volatile RecoveryStatus recoveryStatus = RecoveryStatus.getDefaultInstance();
     /** The replicas that have been silent, and have answered no barrier since. */
@@ -153,10 +159,14 @@ final class CatalogLink implements AutoCloseable {
         return leader != null ? 0 : controlLoop.getNanos() - progressNanos;
     }
 
-    /** See MetadataService.getWitnessOutageNanos. */
-    long getWitnessOutageNanos() {
-        Long startNanos = witnessOutageStartNanos;
-        return startNanos == null ? 0 : controlLoop.getNanos() - startNanos;
+    /** See MetadataService.getCommitOutageNanos. */
+    long getCommitOutageNanos() {
+        Long startNanos = commitOutageStartNanos;
+        Leader current = leader;
+        long silentNanos = current == null ? 0 : current.connection().getSilentNanos();
+        return Math.max(
+                startNanos == null ? 0 : controlLoop.getNanos() - startNanos,
+                silentNanos < MIN_OUTAGE_SILENCE_NANOS ? 0 : silentNanos);
     }
 
     List<NodeAddress> listAddresses() {
@@ -311,13 +321,14 @@ final class CatalogLink implements AutoCloseable {
                 || endpoints.stream()
                         .anyMatch(endpoint ->
                                 endpoint.address.equals(newLeader.address()) && endpoint.announcement.getProvisional());
-        if (newLeader == null
-                || endpoints.stream()
+        if (newLeader != null
+                && endpoints.stream()
                         .noneMatch(endpoint -> endpoint.address.equals(newLeader.address())
                                 && endpoint.announcement.getLacksWitnesses())) {
-            witnessOutageStartNanos = null;
-        } else if (witnessOutageStartNanos == null) {
-            witnessOutageStartNanos = controlLoop.getNanos() - WITNESS_DETECTION_NANOS;
+            commitOutageStartNanos = null;
+        } else if (commitOutageStartNanos == null) {
+            commitOutageStartNanos =
+                    controlLoop.getNanos() - (newLeader == null ? estimateLossDetectionNanos() : WITNESS_DETECTION_NANOS);
         }
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = controlLoop.getNanos();
@@ -325,5 +336,14 @@ final class CatalogLink implements AutoCloseable {
             leader = newLeader;
             leaderListeners.forEach(Runnable::run);
         }
+    }
+
+    /** Returns the time from the fault until the loss of the leader, which has just been noticed. */
+    private long estimateLossDetectionNanos() {
+        Leader lost = leader;
+        if (lost == null) {
+            return 0;
+        }
+        return Math.max(lost.connection().getSilentNanos(), lost.connection().isOpen() ? STEP_DOWN_NANOS : 0);
     }
 }

@@ -294,8 +294,8 @@ public final class WorkerMetadataService implements MetadataService, AutoCloseab
     }
 
     @Override
-    public long getWitnessOutageNanos() {
-        return link.getWitnessOutageNanos();
+    public long getCommitOutageNanos() {
+        return link.getCommitOutageNanos();
     }
 
     @Override

@@ -189,8 +189,8 @@ public final class GuardedMetadataService implements MetadataService {
     }
 
     @Override
-    public long getWitnessOutageNanos() {
-        return delegate.getWitnessOutageNanos();
+    public long getCommitOutageNanos() {
+        return delegate.getCommitOutageNanos();
     }
 
     @Override

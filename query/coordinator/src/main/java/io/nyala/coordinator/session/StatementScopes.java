@@ -32,6 +32,7 @@ public final class StatementScopes {
     private @Nullable MetadataSnapshot latestSnapshot;
 
     private @Nullable SnapshotScope scope;
+    private boolean isRestarted;
 
     StatementScopes(StatementContext statement, Session session, @Nullable PreparedStatement prepared) {
         this.statement = statement;
@@ -54,9 +55,8 @@ public final class StatementScopes {
             return planner.apply(scope);
         }
         session.getFence().getWriteBarrier().passIfNeeded(session, prepared, statement.isDescribing());
-        CompletableFuture<MetadataSnapshot> fence = session.getCatalogCalls()
-                .limitFence(
-                        session.getFence().requestSnapshot(session.getChannel().getRequestNanos()));
+        CompletableFuture<MetadataSnapshot> request = session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
+        CompletableFuture<MetadataSnapshot> fence = isRestarted ? session.getCatalogCalls().limitLaterFence(request) : session.getCatalogCalls().limitFence(request);
         MetadataSnapshot pinnedSnapshot = session.getTransaction().getPinnedSnapshot();
         if (pinnedSnapshot != null) {
             checkMinVersion(pinnedSnapshot);
@@ -95,6 +95,7 @@ public final class StatementScopes {
                     .withHint("The transaction might succeed if retried.");
         }
         session.getCatalogCalls().resetWait();
+        isRestarted = true;
         scope = null;
     }
 

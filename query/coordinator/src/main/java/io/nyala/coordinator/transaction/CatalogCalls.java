@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's calls to the catalog. Those of one statement and of its implicit commit share one timeout with the fence, so
- * that a series of outages cannot add up. Time spent executing counts only during an outage of the witnesses. Confined to the session's thread.
+ * that a series of outages cannot add up. Time spent executing counts only during an outage of the catalog or the witnesses. Confined to the session's thread.
  */
 public final class CatalogCalls {
     /** With the second for which a commit waits for the local replica, this stays below the promised 15 s. */
@@ -98,7 +98,7 @@ public final class CatalogCalls {
     public MetadataSnapshot awaitFencedSnapshot(long minVersion) {
         long startNanos = clock.getNanos();
         try {
-            return Futures.awaitResult(limitFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
+            return Futures.awaitResult(limitLaterFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }
@@ -119,11 +119,22 @@ public final class CatalogCalls {
 
     /** Returns fence, or a copy that fails when the statement's earlier waits have left it too little of its own timeout. */
     public <T> CompletableFuture<T> limitFence(CompletableFuture<T> fence) {
-        if (fence.isDone() || waitedNanos < MIN_NOTABLE_WAIT.toNanos()) {
+        return limitFence(fence, waitedNanos);
+    }
+
+    /** Like limitFence, for a write that has run or waited, and which the current outage may have stalled meanwhile. */
+    public <T> CompletableFuture<T> limitLaterFence(CompletableFuture<T> fence) {
+        return limitFence(
+                fence,
+                Math.max(waitedNanos, MetadataService.TIMEOUT.minus(limitByOutage(MetadataService.TIMEOUT)).toNanos()));
+    }
+
+    private static <T> CompletableFuture<T> limitFence(CompletableFuture<T> fence, long usedNanos) {
+        if (fence.isDone() || usedNanos < MIN_NOTABLE_WAIT.toNanos()) {
             return fence;
         }
         CompletableFuture<T> copy = fence.copy();
-        CompletableFuture.delayedExecutor(MetadataService.TIMEOUT.toNanos() - waitedNanos, TimeUnit.NANOSECONDS)
+        CompletableFuture.delayedExecutor(MetadataService.TIMEOUT.toNanos() - usedNanos, TimeUnit.NANOSECONDS)
                 .execute(() -> copy.completeExceptionally(new NyalaException(
                         SqlState.CANNOT_CONNECT_NOW,
                         "the catalog service and the witnesses did not answer within the statement's %d s"
@@ -136,7 +147,7 @@ public final class CatalogCalls {
         resetWait();
     }
 
-    /** Renews the statement's timeout, except during an outage of the witnesses. */
+    /** Renews the statement's timeout, except during an outage. */
     public void resetWait() {
         waitedNanos = 0;
     }
@@ -177,9 +188,9 @@ public final class CatalogCalls {
         }
     }
 
-    /** The loss of the witnesses has usually stalled the statement's fragments and copies too, or the holder of its lock. */
+    /** The fault behind an outage has usually stalled the statement's fragments and copies too, or the holder of its lock. */
     private Duration limitByOutage(Duration timeout) {
-        long overlapNanos = Math.min(clock.getNanos() - statementStartNanos, metadata.getWitnessOutageNanos());
+        long overlapNanos = Math.min(clock.getNanos() - statementStartNanos, metadata.getCommitOutageNanos());
         Duration remaining = STATEMENT_TIMEOUT.minusNanos(overlapNanos);
         return findMinimum(timeout, remaining.compareTo(MIN_OUTAGE_TIMEOUT) < 0 ? MIN_OUTAGE_TIMEOUT : remaining);
     }

@@ -44,7 +44,7 @@ class LogExpiryTest {
                         commits.add(arguments[0]);
                         yield new CommitResult(9, false);
                     }
-                    case "getWitnessOutageNanos" -> 0L;
+                    case "getCommitOutageNanos" -> 0L;
                     case "announceChanges" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });

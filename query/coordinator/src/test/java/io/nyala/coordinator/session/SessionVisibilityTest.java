@@ -339,7 +339,7 @@ class SessionVisibilityTest {
                     }
                     case "waitForOverdueCommits" -> CompletableFuture.completedFuture(overdueVersion);
                     case "beginWrite" -> 1L;
-                    case "getWitnessOutageNanos" -> 0L;
+                    case "getCommitOutageNanos" -> 0L;
                     case "announceChanges", "abortWrite" -> null;
                     default -> throw new AssertionError("unexpected call of " + method);
                 });

@@ -91,7 +91,7 @@ class CatalogCallsTest {
                 new Class<?>[] {MetadataService.class},
                 (_, method, arguments) -> switch (method.getName()) {
                     case "beginWrite" -> openedWriteId.get();
-                    case "getWitnessOutageNanos" -> 0L;
+                    case "getCommitOutageNanos" -> 0L;
                     default -> abortedWriteId.complete(arguments[0]);
                 });
         NyalaException cancellation = new NyalaException(SqlState.QUERY_CANCELED, "canceled");
@@ -121,6 +121,16 @@ class CatalogCallsTest {
         assertThat(fence).isNotDone();
     }
 
+    @Test
+    void fenceOfARestartGetsOnlyTheRestOfAnOutage() {
+        nowNanos = outageNanos = Duration.ofSeconds(13).toNanos();
+        calls.resetWait();
+
+        assertThatThrownBy(() -> Futures.awaitResult(
+                        calls.limitLaterFence(new CompletableFuture<Long>()).orTimeout(11, TimeUnit.SECONDS)))
+                .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
+    }
+
     private long getNanos() {
         return nowNanos;
     }
@@ -129,7 +139,7 @@ class CatalogCallsTest {
     private MetadataService createSlowCatalog() {
         return (MetadataService) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {MetadataService.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("getWitnessOutageNanos")) {
+                    if (method.getName().equals("getCommitOutageNanos")) {
                         return outageNanos;
                     }
                     timeoutMillis.add(((Duration) arguments[arguments.length - 1]).toMillis());

@@ -183,7 +183,7 @@ class AppendBatchTest implements UpsertWriter {
                 }
                 yield new CommitResult(9, false);
             }
-            case "getWitnessOutageNanos" -> 0L;
+            case "getCommitOutageNanos" -> 0L;
             case "announceChanges" -> null;
             default -> throw new AssertionError("unexpected call of " + method);
         });

@@ -215,7 +215,7 @@ class CommitFailureTest implements UpsertWriter {
                 injectFailure(Step.RESPONSE);
                 yield new CommitResult(9, false);
             }
-            case "getWitnessOutageNanos" -> 0L;
+            case "getCommitOutageNanos" -> 0L;
             case "announceChanges" -> null;
             default -> throw new AssertionError("unexpected call of " + method);
         });

@@ -73,4 +73,25 @@ class IsolatedCoordinatorTest {
             cluster.repairCluster();
         }
     }
+
+    /** The copy of the file waits for the silent worker, and the commit then for the catalog. */
+    @Test
+    void writeThatLosesAWorkerAndTheCatalogFailsWithinTheDeadline(@TempDir Path directory) throws SQLException {
+        try (LocalCluster cluster = LocalCluster.start(directory, 3, 1);
+                Connection session = cluster.openConnection(0)) {
+            LocalCluster.executeSql(session, "CREATE TABLE target AS SELECT 0 AS id");
+            String workerName = cluster.getWorkerNames().getFirst();
+            Await.waitUntil("no query runs", () -> cluster.readMetric(workerName, "nyala_hosted_attempts") == 0);
+            cluster.freezeNodes(cluster.getWorkerNames().getLast());
+            CompletableFuture<Result> write = QueryCluster.startQuery(session, "INSERT INTO target VALUES (1)");
+            Await.waitUntil("the write has started", () -> cluster.readMetric(workerName, "nyala_hosted_attempts") > 0);
+
+            cluster.freezeNodes("catalog-1", LocalCluster.HEALTH);
+            long faultNanos = System.nanoTime();
+
+            Result result = write.join();
+            assertThat(result.error()).hasMessageContaining("catalog");
+            assertThat(Duration.ofNanos(result.endNanos() - faultNanos)).isLessThan(QueryCluster.FAILURE_DEADLINE);
+        }
+    }
 }

@@ -85,16 +85,31 @@ class CommitOutcomeSimulationTest {
             MetadataService service = run.cluster.getService("worker-0");
             run.pauseNodes(names.subList(0, 1));
             run.simulator.runFor(Duration.ofSeconds(5));
-            assertThat(service.getWitnessOutageNanos()).isZero();
+            assertThat(service.getCommitOutageNanos()).isZero();
 
             run.pauseNodes(names.subList(1, 2));
             run.simulator.runFor(Duration.ofSeconds(4));
-            assertThat(Duration.ofNanos(service.getWitnessOutageNanos()))
+            assertThat(Duration.ofNanos(service.getCommitOutageNanos()))
                     .isBetween(Duration.ofMillis(3500), Duration.ofMillis(5500));
 
             run.resumeNodes(names);
             run.simulator.runFor(Duration.ofSeconds(2));
-            assertThat(service.getWitnessOutageNanos()).isZero();
+            assertThat(service.getCommitOutageNanos()).isZero();
+        });
+    }
+
+    @Test
+    void outageOfASilentCatalogCountsFromItsLastAnswer() {
+        RecoveryRun.assertNoViolation(3, 3, run -> {
+            List<String> names = List.copyOf(run.cluster.catalog.names);
+            MetadataService service = run.cluster.getService("worker-0");
+            run.pauseNodes(names);
+            for (int seconds = 3; seconds <= 12; seconds += 3) {
+                run.simulator.runFor(Duration.ofSeconds(3));
+                assertThat(Duration.ofNanos(service.getCommitOutageNanos()))
+                        .isCloseTo(Duration.ofSeconds(seconds), Duration.ofSeconds(1));
+            }
+            run.resumeNodes(names);
         });
     }
 
