@@ -24,6 +24,8 @@ public enum HeapBudget {
     EXTERNAL_ADDED_FILES(3),
     /** The footers of external, imported and uploaded files while they are parsed. */
     FOOTER_PARSING(8),
+    /** The footers, readers and writers of the writes, imports and merges of tables with thousands of leaves. */
+    WIDE_LOADS(8),
     /** The footers that one scan has loaded for the files that it reads ahead. */
     SCAN_FOOTERS(64),
     /** The records of a system log that are not yet on disk, and as much for those that one commit loads. */

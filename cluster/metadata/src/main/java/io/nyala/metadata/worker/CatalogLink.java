@@ -327,8 +327,8 @@ final class CatalogLink implements AutoCloseable {
                                 && endpoint.announcement.getLacksWitnesses())) {
             commitOutageStartNanos = null;
         } else if (commitOutageStartNanos == null) {
-            commitOutageStartNanos =
-                    controlLoop.getNanos() - (newLeader == null ? estimateLossDetectionNanos() : WITNESS_DETECTION_NANOS);
+            commitOutageStartNanos = controlLoop.getNanos()
+                    - (newLeader == null ? estimateLossDetectionNanos() : WITNESS_DETECTION_NANOS);
         }
         if (!Objects.equals(newLeader, leader)) {
             outageStartNanos = controlLoop.getNanos();

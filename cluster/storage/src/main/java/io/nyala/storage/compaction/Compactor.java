@@ -12,6 +12,7 @@ import io.nyala.metadata.file.DeletionVector;
 import io.nyala.metadata.file.FileIds;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.WideLoads;
 import io.nyala.parquet.write.WrittenFile;
 import io.nyala.storage.FileStore;
 import io.nyala.storage.compaction.CompactionPlanner.Merge;
@@ -211,11 +212,14 @@ public final class Compactor {
             throws IOException {
         List<Long> removedIds = new ArrayList<>();
         List<NewFile> addedFiles = new ArrayList<>();
+        long leafBytes = WideLoads.estimateBytes(table.getColumns().stream().map(Column::type));
         for (List<DataFile> group : groups) {
-            Change.ReplaceFiles change =
-                    writeMergedFile(snapshot, table, group, FileIds.createFileId(writeId, addedFiles.size()));
-            removedIds.addAll(change.removedFileIds());
-            addedFiles.addAll(change.addedFiles());
+            try (WideLoads.Permit _ = WideLoads.acquirePermit(leafBytes, () -> {})) {
+                Change.ReplaceFiles change =
+                        writeMergedFile(snapshot, table, group, FileIds.createFileId(writeId, addedFiles.size()));
+                removedIds.addAll(change.removedFileIds());
+                addedFiles.addAll(change.addedFiles());
+            }
         }
         return new Change.ReplaceFiles(table.getId(), removedIds, addedFiles);
     }

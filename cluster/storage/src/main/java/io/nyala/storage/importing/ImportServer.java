@@ -6,7 +6,9 @@ import io.nyala.common.FileLookups;
 import io.nyala.common.Futures;
 import io.nyala.common.NyalaException;
 import io.nyala.common.SqlState;
+import io.nyala.metadata.column.Column;
 import io.nyala.parquet.ChannelInput;
+import io.nyala.parquet.WideLoads;
 import io.nyala.parquet.footer.FileSchema;
 import io.nyala.parquet.footer.ForeignFooters;
 import io.nyala.parquet.footer.UnannotatedStrings;
@@ -269,7 +271,8 @@ public final class ImportServer {
         try {
             List<Disk> disks = ImportPlacement.chooseDisks(
                     request.getLinksList(), replicas.getDisks(), layout.getPlacementGroup());
-            runInParallel(request.getLinksList(), client, (link, index) -> {
+            long fileBytes = WideLoads.estimateBytes(layout.columns().stream().map(Column::type));
+            runInParallel(request.getLinksList(), fileBytes, client, (link, index) -> {
                 try {
                     ImportEntry entry = sources.storeSource(link, request, disks.get(index));
                     if (request.getDefersChecksums()) {
@@ -343,15 +346,25 @@ public final class ImportServer {
         return inspection;
     }
 
-    /** Submits a few short tasks at a time, so that other writes share the executor, and stops at the first error. */
     private <T> void runInParallel(List<T> items, Connection client, FileTask<T> task) {
+        runInParallel(items, 0, client, task);
+    }
+
+    /**
+     * Submits a few short tasks at a time, so that other writes share the executor, and stops at the first error.
+     *
+     * @param taskBytes what each task needs of WideLoads
+     */
+    private <T> void runInParallel(List<T> items, long taskBytes, Connection client, FileTask<T> task) {
         int sliceSize = Math.clamp(items.size() / (8 * PARALLELISM), 1, 32);
         IntStream.range(0, Math.ceilDiv(items.size(), sliceSize))
                 .boxed()
                 .gather(Gatherers.mapConcurrent(PARALLELISM, slice -> {
                     int endIndex = Math.min(items.size(), (slice + 1) * sliceSize);
                     Runnable sliceTask = () -> runSlice(items, slice * sliceSize, endIndex, client, task);
-                    Futures.awaitResult(CompletableFuture.runAsync(sliceTask, fileExecutor));
+                    try (WideLoads.Permit _ = WideLoads.acquirePermit(taskBytes, () -> checkOpen(client))) {
+                        Futures.awaitResult(CompletableFuture.runAsync(sliceTask, fileExecutor));
+                    }
                     return slice;
                 }))
                 .forEach(_ -> {});
@@ -360,13 +373,17 @@ public final class ImportServer {
     private static <T> void runSlice(List<T> items, int firstIndex, int endIndex, Connection client, FileTask<T> task) {
         try {
             for (int index = firstIndex; index < endIndex; index++) {
-                if (!client.isOpen()) {
-                    throw new NyalaException(SqlState.QUERY_CANCELED, "the coordinator of the import has gone");
-                }
+                checkOpen(client);
                 task.run(items.get(index), index);
             }
         } catch (IOException e) {
             throw convertError(e);
+        }
+    }
+
+    private static void checkOpen(Connection client) {
+        if (!client.isOpen()) {
+            throw new NyalaException(SqlState.QUERY_CANCELED, "the coordinator of the import has gone");
         }
     }
 

@@ -1,5 +1,6 @@
 package io.nyala.vector.codec;
 
+import com.github.benmanes.caffeine.cache.Interner;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.ByteString.Output;
 import com.google.protobuf.CodedInputStream;
@@ -33,6 +34,11 @@ public final class ValueCodec {
     private static final int INTERVAL_TAG = 8;
     private static final int LIST_TAG = 9;
     private static final int BUFFER_BYTES = 256;
+
+    /** Every version of a table and every plan has its types, and the largest take 9 MB, so equal ones share one object. */
+    private static final Interner<DataType> LARGE_TYPES = Interner.newWeakInterner();
+
+    private static final int MIN_SHARED_TYPE_LENGTH = 1000;
 
     private ValueCodec() {}
 
@@ -78,7 +84,8 @@ public final class ValueCodec {
     }
 
     public static DataType decodeType(List<Integer> numbers) {
-        return readType(numbers.iterator());
+        DataType type = readType(numbers.iterator());
+        return numbers.size() < MIN_SHARED_TYPE_LENGTH ? type : LARGE_TYPES.intern(type);
     }
 
     public static void writeValue(CodedOutputStream output, @Nullable Object value) throws IOException {

@@ -55,8 +55,11 @@ public final class StatementScopes {
             return planner.apply(scope);
         }
         session.getFence().getWriteBarrier().passIfNeeded(session, prepared, statement.isDescribing());
-        CompletableFuture<MetadataSnapshot> request = session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
-        CompletableFuture<MetadataSnapshot> fence = isRestarted ? session.getCatalogCalls().limitLaterFence(request) : session.getCatalogCalls().limitFence(request);
+        CompletableFuture<MetadataSnapshot> request =
+                session.getFence().requestSnapshot(session.getChannel().getRequestNanos());
+        CompletableFuture<MetadataSnapshot> fence = isRestarted
+                ? session.getCatalogCalls().limitLaterFence(request)
+                : session.getCatalogCalls().limitFence(request);
         MetadataSnapshot pinnedSnapshot = session.getTransaction().getPinnedSnapshot();
         if (pinnedSnapshot != null) {
             checkMinVersion(pinnedSnapshot);

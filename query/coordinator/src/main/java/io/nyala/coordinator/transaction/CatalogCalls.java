@@ -98,7 +98,8 @@ public final class CatalogCalls {
     public MetadataSnapshot awaitFencedSnapshot(long minVersion) {
         long startNanos = clock.getNanos();
         try {
-            return Futures.awaitResult(limitLaterFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
+            return Futures.awaitResult(
+                    limitLaterFence(metadata.getFencedSnapshot(minVersion, false)), cancellationCheck);
         } finally {
             recordWait(clock.getNanos() - startNanos);
         }
@@ -126,7 +127,11 @@ public final class CatalogCalls {
     public <T> CompletableFuture<T> limitLaterFence(CompletableFuture<T> fence) {
         return limitFence(
                 fence,
-                Math.max(waitedNanos, MetadataService.TIMEOUT.minus(limitByOutage(MetadataService.TIMEOUT)).toNanos()));
+                Math.max(
+                        waitedNanos,
+                        MetadataService.TIMEOUT
+                                .minus(limitByOutage(MetadataService.TIMEOUT))
+                                .toNanos()));
     }
 
     private static <T> CompletableFuture<T> limitFence(CompletableFuture<T> fence, long usedNanos) {

@@ -12,8 +12,10 @@ import io.nyala.execution.write.WriteResult;
 import io.nyala.function.expression.Expression;
 import io.nyala.metadata.Change;
 import io.nyala.metadata.MetadataSnapshot;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.WideLoads;
 import io.nyala.plan.PlanNode;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
@@ -23,11 +25,13 @@ import io.nyala.runtime.setting.GroupOption;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.vector.Batch;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Plans and runs the write of rows to one table, and adds the new files to the session's transaction. */
 public final class TableWriteRunner {
     private final StatementContext context;
     private final TableMetadata table;
+    private boolean hasLeafMemory;
 
     /** The durable, uncommitted files of a write, and how its plan ran. */
     public record Outcome(WriteResult files, AttemptProfile profile) {}
@@ -66,11 +70,26 @@ public final class TableWriteRunner {
 
     /** Writes the files. They are deleted unless the transaction commits a change that names them. */
     public Outcome runWrite(Plan plan, RunOptions options) {
-        try (QueryResult result = context.getRunner().runPlan(plan, options)) {
+        try (QueryResult result = runWithLeafMemory(() -> context.getRunner().runPlan(plan, options))) {
             if (result.writeId() != 0) {
                 context.getTransaction().getOpenWrites().addWrite(result.writeId());
             }
             return new Outcome(WriteResult.decodeBatches(result.rows()::readBatches), result.profile());
+        }
+    }
+
+    /** Runs work within the table's share of WideLoads, which it shares with imports. work must wait for no lock. */
+    public <T> T runWithLeafMemory(Supplier<T> work) {
+        if (hasLeafMemory) {
+            return work.get();
+        }
+        try (WideLoads.Permit _ = WideLoads.acquirePermit(
+                WideLoads.estimateBytes(table.getColumns().stream().map(Column::type)),
+                context.getSession().getCancellation()::checkNotCancelled)) {
+            hasLeafMemory = true;
+            return work.get();
+        } finally {
+            hasLeafMemory = false;
         }
     }
 

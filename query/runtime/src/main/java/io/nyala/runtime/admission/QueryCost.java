@@ -1,7 +1,9 @@
 package io.nyala.runtime.admission;
 
+import io.nyala.function.expression.Expression;
 import io.nyala.metadata.access.Role;
 import io.nyala.optimizer.PlannedQuery;
+import io.nyala.parquet.WideLoads;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
@@ -62,7 +64,10 @@ public record QueryCost(double rowCount, double expressionRowCount, List<Long> f
                     case PlanNode.Join join -> estimateBytes(query, join.right());
                     case PlanNode.Sort sort -> estimateBytes(query, sort.input());
                     case PlanNode.Window window -> estimateBytes(query, window.input());
-                    case PlanNode.TableWrite write -> addWriteBuffers(estimateBytes(query, write.input()));
+                    case PlanNode.TableWrite write ->
+                        addWriteBuffers(estimateBytes(query, write.input()))
+                                + (double) WideLoads.estimateBytes(write.input().getOutputColumns().stream()
+                                        .map(Expression.Column::type));
                     default -> 0;
                 };
             }

@@ -9,10 +9,12 @@ import io.nyala.coordinator.copy.LoadWarnings;
 import io.nyala.coordinator.inference.TableInference;
 import io.nyala.coordinator.session.StatementContext;
 import io.nyala.metadata.Change;
+import io.nyala.metadata.column.Column;
 import io.nyala.metadata.file.ImportedFiles;
 import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.format.Extension;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.WideLoads;
 import io.nyala.parser.ast.AlterAction;
 import io.nyala.storage.FileImporter;
 import io.nyala.storage.importing.ColumnCoverage;
@@ -79,8 +81,12 @@ final class FileImport {
                 action.isNewOnly() ? context.getScope().getSnapshot().getImportedFiles(table.getId()) : null);
         long writeId = context.getSession().getCatalogCalls().beginWrite(table.isTemporary());
         context.getTransaction().getOpenWrites().addWrite(writeId);
-        ImportResult result =
-                context.awaitResult(getFileStore().importFiles(table, options, writeId, ExactText::parseValue));
+        ImportResult result;
+        try (WideLoads.Permit _ = WideLoads.acquireImportPermit(
+                WideLoads.estimateBytes(table.getColumns().stream().map(Column::type)),
+                context.getSession().getCancellation()::checkNotCancelled)) {
+            result = context.awaitResult(getFileStore().importFiles(table, options, writeId, ExactText::parseValue));
+        }
         warnings.sendWarnings(context.getSession());
         List<NewFile> files = result.addition().files();
         context.getTransaction().labelWrite(table);

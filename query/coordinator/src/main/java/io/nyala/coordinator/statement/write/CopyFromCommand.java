@@ -19,9 +19,13 @@ import io.nyala.coordinator.write.TableWriteRunner;
 import io.nyala.execution.write.WriteResult;
 import io.nyala.function.EvaluationContext;
 import io.nyala.metadata.access.Privilege;
+import io.nyala.metadata.access.Role;
 import io.nyala.metadata.column.Column;
 import io.nyala.metadata.relation.TableMetadata;
+import io.nyala.parquet.WideLoads;
 import io.nyala.parser.ast.Statement;
+import io.nyala.runtime.setting.GroupOption;
+import io.nyala.runtime.setting.RoleLimit;
 import io.nyala.runtime.spool.InputSpool;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -100,6 +104,7 @@ public record CopyFromCommand(Statement.CopyFrom copy) implements Command {
                 services.queryMemoryBytes() / DECODER_MEMORY_DIVISOR);
         EvaluationContext evaluationContext = context.getScope().evaluationContext();
         List<Column> columns = table.getColumns();
+        checkMemoryLimit(context, WideLoads.estimateBytes(columns.stream().map(Column::type)));
         try (CopyWrite write = new CopyWrite(
                 context,
                 writer,
@@ -109,6 +114,21 @@ public record CopyFromCommand(Statement.CopyFrom copy) implements Command {
             WriteResult result = write.writeInput();
             warnings.sendWarnings(context.getSession());
             return result;
+        }
+    }
+
+    private static void checkMemoryLimit(StatementContext context, long leafBytes) {
+        Session session = context.getSession();
+        Role role =
+                context.getScope().getSnapshot().findRole(session.getRoleId()).orElseThrow();
+        long limitBytes = Math.min(
+                RoleLimit.QUERY_MEMORY.getValue(role),
+                session.getResourceGroup().getLimit(GroupOption.MAX_QUERY_MEMORY));
+        if (leafBytes > limitBytes) {
+            throw new NyalaException(
+                    SqlState.OUT_OF_MEMORY,
+                    "out of memory: the table's fields need %d MiB in a load, which exceeds max_query_memory"
+                            .formatted(leafBytes >> 20));
         }
     }
 

@@ -67,6 +67,11 @@ final class CopyWrite implements AutoCloseable {
         if (sizeBytes.isPresent()) {
             return runWrite(this::openReader, (double) sizeBytes.getAsLong() / rowBytes);
         }
+        // The reader of a stream stays open between its writes.
+        return writer.runWithLeafMemory(this::writeStream);
+    }
+
+    private WriteResult writeStream() {
         CopyInput reader = openReader();
         List<NewFile> files = new ArrayList<>();
         WriteStatistics statistics = WriteStatistics.EMPTY;

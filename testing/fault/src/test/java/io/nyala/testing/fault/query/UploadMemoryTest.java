@@ -3,14 +3,21 @@ package io.nyala.testing.fault.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.harness.LocalCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,7 +30,6 @@ import org.postgresql.copy.CopyManager;
 class UploadMemoryTest {
     /** The readers of 16,000 fields take about 27 MB. A scan charges them to its query, so that few such scans run at once. */
     @Test
-    @KnownBug(id = "runtime-1841", failure = "the error of a COPY whose readers exceed max_query_memory")
     void readersOfAParquetUploadAreCharged(@TempDir Path directory) throws Exception {
         String type = createStructType(10, createStructType(1600, "int"));
         try (LocalCluster cluster = LocalCluster.start(directory, 1, 1);
@@ -52,6 +58,44 @@ class UploadMemoryTest {
                         .as("the error of a COPY whose readers exceed max_query_memory")
                         .hasFieldOrPropertyWithValue("SQLState", "53200");
             }
+        }
+    }
+
+    /** Each statement alone takes about half of the heap. */
+    @Test
+    void concurrentLoadsOfAVeryLargeStructFitASmallHeap(@TempDir Path directory) throws Exception {
+        List<String> statements = List.of(
+                "COPY fields FROM STDIN (FORMAT parquet)",
+                "ALTER TABLE fields IMPORT FILES FROM 'a.parquet'",
+                "INSERT INTO fields SELECT NULL FROM generate_series(1, 1)");
+        int loadCount = 18;
+        try (LocalCluster cluster = LocalCluster.start(directory, 1, 1, 600L << 20, Map.of());
+                Connection admin = cluster.openConnection(0);
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            LocalCluster.executeSql(
+                    admin,
+                    "CREATE TABLE fields (v %s); INSERT INTO fields VALUES (NULL)"
+                            .formatted(createStructType(62, createStructType(1600, "int"))));
+            ByteArrayOutputStream file = new ByteArrayOutputStream();
+            getCopyManager(admin).copyOut("COPY fields TO STDOUT (FORMAT parquet)", file);
+            byte[] content = file.toByteArray();
+            Files.write(cluster.getImportDirectory("worker-1").resolve("a.parquet"), content);
+            IntFunction<Callable<Object>> loadFactory = index -> () -> {
+                String sql = statements.get(index % statements.size());
+                try (Connection loader = cluster.openConnection(0)) {
+                    return sql.startsWith("COPY")
+                            ? getCopyManager(loader).copyIn(sql, new ByteArrayInputStream(content))
+                            : LocalCluster.executeSql(loader, sql);
+                }
+            };
+
+            for (Future<Object> result : executor.invokeAll(
+                    IntStream.range(0, loadCount).mapToObj(loadFactory).toList())) {
+                result.get();
+            }
+
+            assertThat(LocalCluster.executeSql(admin, "SELECT count(*) FROM fields"))
+                    .containsExactly(List.of(Integer.toString(loadCount + 1)));
         }
     }
 
