@@ -83,3 +83,5 @@ a leftover setting would stop an existing cluster at its upgrade. `nyala cluster
 **What remains.** A cluster of one worker, a count that is too low, or as many empty workers as the count.
 
 **Test.** `FirstStartTest.bootstrapWithoutTheNumberOfWorkersCreatesNoCluster`.
+
+**A mistake.** The AOT training starts its workers one at a time, and hung on the launcher's count until it set its own.

@@ -23,7 +23,7 @@ The same tester saw `describeTable` of Sequelize 6 fail, since `pg_statio_all_ta
 | **An array type with a modifier** | It follows the value through any query, and kernels see an array |
 
 `CatalogVectors` shifts subscripts, slices, `array_lower`, `array_upper`, `array_position` and `generate_subscripts` when it binds them, also below a cast to an array. It refuses `array_dims`, `array_positions` and the reverse order of `generate_subscripts`.
-Views of dialect 4 and earlier keep subscripts from 1. No table stores the type: `CREATE TABLE AS` makes it text, as before.
+Views of dialect 4 and earlier keep subscripts from 1, and `pg_dump` refuses one that has any, since its text would now mean the next element. That was tried by hand on a cluster of 0.6, and has no test. No table stores the type: `CREATE TABLE AS` makes it text, as before.
 
 **Differences that remain.** An array that is computed from a vector, as by `array_append` or by a cast in a subquery, starts at 1. The name of an index is no `regclass`. Sequelize's `pg_statio_all_tables` is still missing.
 

@@ -109,8 +109,8 @@ public final class ViewPrinter {
             // A view that can no longer be analyzed must not fail a listing of all views.
             return new PrintedText(storedText, e.getMessage());
         }
-        if (sourceMap.usesFormerSyntax) {
-            return new PrintedText(storedText, "release 0.2 returned the rows of a function in FROM as one column");
+        if (sourceMap.formerMeaning != null) {
+            return new PrintedText(storedText, sourceMap.formerMeaning);
         }
         String text = findEquivalentText(expected, isPolicy);
         return text == null

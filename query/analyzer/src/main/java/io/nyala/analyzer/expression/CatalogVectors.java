@@ -12,6 +12,7 @@ import io.nyala.vector.type.DataType;
 import io.nyala.vector.type.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Translates the subscripts of int2vector and oidvector, which start at 0, into those of the array functions. */
@@ -84,8 +85,15 @@ public final class CatalogVectors {
         if (array instanceof Expression.Cast cast && cast.type().kind() == TypeKind.ARRAY) {
             return startsAtZero(scope, cast.operand());
         }
-        return array.type().isCatalogVector()
-                && (scope.views().isEmpty() || scope.views().getLast().subscriptsVectorsFromZero());
+        if (array.type().isCatalogVector()
+                && !scope.views().isEmpty()
+                && !scope.views().getLast().subscriptsVectorsFromZero()) {
+            Optional.ofNullable(scope.findSourceMap())
+                    .ifPresent(map -> map.formerMeaning =
+                            "the subscripts of " + array.type() + " started at 1 before release 0.7");
+            return false;
+        }
+        return array.type().isCatalogVector();
     }
 
     private static NyalaException createUnsupportedError(String function) {

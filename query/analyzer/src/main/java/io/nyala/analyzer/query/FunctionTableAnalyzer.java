@@ -49,7 +49,9 @@ final class FunctionTableAnalyzer {
         boolean hasRecord = plan.getColumns().stream().anyMatch(column -> isExpanded(column, expandsStructs));
         if (hasRecord && !scope.views().isEmpty() && !scope.views().getLast().expandsFunctionRows()) {
             hasRecord = false;
-            Optional.ofNullable(scope.findSourceMap()).ifPresent(map -> map.usesFormerSyntax = true);
+            Optional.ofNullable(scope.findSourceMap())
+                    .ifPresent(map ->
+                            map.formerMeaning = "release 0.2 returned the rows of a function in FROM as one column");
         }
         SourceMap sourceMap = scope.findSourceMap();
         if (sourceMap != null

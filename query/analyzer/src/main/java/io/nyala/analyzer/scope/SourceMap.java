@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What each name and string literal in the text of one view resolved to. ViewPrinter edits the text from it. */
 public final class SourceMap {
@@ -82,8 +83,8 @@ public final class SourceMap {
     /** The casts of each string literal that LiteralBinder binds, by the literal's position. */
     public final Map<Integer, Set<Cast>> literalCasts = new HashMap<>();
 
-    /** Whether the text has a clause whose meaning has changed since its dialect. */
-    public boolean usesFormerSyntax;
+    /** The former meaning of a clause of the text, if that has changed since its dialect. */
+    public @Nullable String formerMeaning;
 
     private final IdentityHashMap<Expression, Integer> literalPositions = new IdentityHashMap<>();
     private final Set<Expression> visitedExpressions = Collections.newSetFromMap(new IdentityHashMap<>());
