@@ -41,6 +41,16 @@ public final class ColumnAllocator {
         nextId = copy.nextId;
     }
 
+    /** Returns a bound above all ids that have been issued. */
+    public int getNextId() {
+        return nextId;
+    }
+
+    /** Issues no further id below endId. */
+    public void skipIds(int endId) {
+        nextId = Math.max(nextId, endId);
+    }
+
     public Column allocateColumn(String name, DataType type) {
         if (nextId % CANCELLATION_CHECK_INTERVAL == 0) {
             monitor.checkCancellation();

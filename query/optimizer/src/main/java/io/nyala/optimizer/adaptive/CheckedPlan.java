@@ -5,6 +5,7 @@ import io.nyala.optimizer.PlanChecks;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.template.PlanTemplate;
 import io.nyala.plan.DistributedPlan;
 import io.nyala.plan.Fragment;
 import io.nyala.plan.PlanNode;
@@ -30,6 +31,7 @@ public final class CheckedPlan {
     /** A smaller build side takes less time than a round of samples. */
     private static final double MIN_LARGE_INPUT_ROW_COUNT = 500_000;
 
+    private final PlanTemplate template;
     private final PlanNode root;
     private final List<Join> orderedJoins;
     private final PlanningState state;
@@ -40,7 +42,13 @@ public final class CheckedPlan {
      * @param root the optimized plan from which uncheckedQuery was fragmented
      * @param orderedJoins the VisibleJoins of that plan just after they were ordered
      */
-    public CheckedPlan(PlannedQuery uncheckedQuery, PlanNode root, List<Join> orderedJoins, PlanningState state) {
+    public CheckedPlan(
+            PlanTemplate template,
+            PlannedQuery uncheckedQuery,
+            PlanNode root,
+            List<Join> orderedJoins,
+            PlanningState state) {
+        this.template = template;
         this.root = root;
         this.orderedJoins = orderedJoins;
         this.state = state;
@@ -56,6 +64,10 @@ public final class CheckedPlan {
                                 || context.isEnabled(OptionalRule.SPREAD_FREQUENT_KEYS))
                         && context.acceptsRewrite(gainsFromSamples(uncheckedQuery.plan())),
                 limits == null ? List.of() : limits.getRowLimits()));
+    }
+
+    public PlanTemplate getTemplate() {
+        return template;
     }
 
     public PlannedQuery getQuery() {

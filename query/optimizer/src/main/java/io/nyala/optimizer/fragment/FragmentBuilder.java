@@ -1,26 +1,21 @@
 package io.nyala.optimizer.fragment;
 
-import static io.nyala.function.expression.Expressions.combineConjuncts;
-
-import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.function.expression.Expression.Literal;
-import io.nyala.function.expression.Expressions;
 import io.nyala.optimizer.BoundScan;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.estimate.CardinalityEstimator;
 import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
-import io.nyala.optimizer.estimate.FileDivision;
-import io.nyala.optimizer.partition.FilePairs;
 import io.nyala.optimizer.partition.PartitionPruner;
-import io.nyala.optimizer.partition.PrunedScan;
 import io.nyala.optimizer.partition.ScanRanges;
-import io.nyala.optimizer.scan.ScanSet;
 import io.nyala.optimizer.state.JoinRoute;
 import io.nyala.optimizer.state.PlanningState;
-import io.nyala.optimizer.tree.DeferredConditions;
+import io.nyala.optimizer.template.BindingStep;
+import io.nyala.optimizer.template.BindingStep.ScanKey;
+import io.nyala.optimizer.template.PlanTemplate;
+import io.nyala.optimizer.template.ScanBinder;
 import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -31,26 +26,25 @@ import io.nyala.plan.Fragment.Placement;
 import io.nyala.plan.FrequentKeys;
 import io.nyala.plan.GroupRanking;
 import io.nyala.plan.PlanNode;
+import io.nyala.plan.PlanNode.Filter;
+import io.nyala.plan.PlanNode.Limit;
 import io.nyala.plan.PlanNode.Project;
 import io.nyala.plan.PlanNode.RemoteSource;
-import io.nyala.plan.PlanNode.ScanColumn;
+import io.nyala.plan.PlanNode.SecurityBarrier;
 import io.nyala.plan.PlanNode.TableScan;
 import io.nyala.plan.PlanNode.UnionAll;
 import io.nyala.plan.PlanTraversal;
 import io.nyala.plan.SortKey;
-import io.nyala.plan.routing.BoundsRouting;
-import io.nyala.plan.routing.BoundsRouting.FileRanges;
-import io.nyala.plan.routing.KeyRange;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the fragments, scans and estimates of one plan, and creates the exchanges between fragments. */
+/** Collects the PlanTemplate of one plan, and creates the exchanges between fragments. */
 final class FragmentBuilder {
     /** With twice the nodes, a shuffled join was slower than the routed one. See journal/file-parts.md. */
     private static final int MIN_PARTS_SPEEDUP = 3;
@@ -60,11 +54,7 @@ final class FragmentBuilder {
     private final CardinalityEstimator estimator;
     private final CostModel costModel;
     private final List<Fragment> fragments = new ArrayList<>();
-    private final List<BoundScan> scans = new ArrayList<>();
-
-    /** By scan id, the scans with their whole filters. */
-    private final List<TableScan> logicalScans = new ArrayList<>();
-
+    private final ScanBinder binder;
     private final IdentityHashMap<PlanNode, Double> rowCounts = new IdentityHashMap<>();
 
     FragmentBuilder(PlanningState state) {
@@ -72,17 +62,25 @@ final class FragmentBuilder {
         this.pruner = state.pruner();
         this.estimator = state.estimator();
         this.costModel = state.costModel();
+        this.binder = new ScanBinder(state);
     }
 
-    PlannedQuery finishPlan(Branch root) {
+    PlanTemplate createTemplate(Branch root) {
         fragments.addFirst(createFragment(0, root, Fragment.Output.RESULT, List.of()));
         if (fragments.stream()
                 .anyMatch(fragment ->
                         PlanTraversal.containsNode(fragment.root(), PlanNode.TableWrite.class::isInstance))) {
             // Each node writes files of its own, which would be smaller and have overlapping bounds.
-            scans.replaceAll(BoundScan::withWholeFiles);
+            for (int scanId = 0; scanId < binder.getScans().size(); scanId++) {
+                binder.applyStep(new BindingStep.KeepWholeFiles(scanId));
+            }
         }
-        return new PlannedQuery(new DistributedPlan(List.copyOf(fragments)), List.copyOf(scans), rowCounts);
+        return new PlanTemplate(new DistributedPlan(fragments), binder.getSteps(), rowCounts);
+    }
+
+    /** @param template the result of createTemplate */
+    PlannedQuery bindTemplate(PlanTemplate template) {
+        return binder.bindFragments(template, UnaryOperator.identity());
     }
 
     void recordRowCount(PlanNode node, double rowCount) {
@@ -91,49 +89,39 @@ final class FragmentBuilder {
 
     /** @param minRowCount the number of rows after which the consumer stops reading */
     Branch createScan(TableScan plannedScan, boolean isReplicated, long minRowCount) {
-        TableScan scan = DeferredConditions.unwrapScan(plannedScan);
-        PrunedScan pruned = pruner.pruneScan(scan);
-        Expression filter = combineConjuncts(pruned.getRowConjuncts(scan));
-        long listedRowCount = filter.equals(Literal.TRUE) ? minRowCount : Long.MAX_VALUE;
-        ScanSet files = pruner.selectFiles(scan, listedRowCount);
-        BoundScan.reserveMemory(context, files);
-        if (files.isEmpty() && scan != plannedScan) {
-            // The fragments must be the same as if a file of hidden rows had matched.
-            filter = scan.filter();
-            files = pruner.selectFiles(plannedScan, 1);
+        if (!binder.applyStep(
+                new BindingStep.SelectFiles(plannedScan, isReplicated, minRowCount, pruner.findOrder(plannedScan)))) {
+            pruner.recordFileDependence();
+            return Branch.createOnCoordinator(Plans.createEmpty(plannedScan.outputs()));
         }
-        files = FilePairs.addPartners(scan, files, pruner);
-        if (files.isEmpty()) {
-            return Branch.createOnCoordinator(Plans.createEmpty(scan.outputs()));
-        }
-        Set<Column> usedColumns = Expressions.getColumns(filter);
-        usedColumns.addAll(scan.outputs());
-        List<ScanColumn> columns = Plans.filterList(scan.columns(), column -> usedColumns.contains(column.column()));
+        int scanId = binder.getScans().size() - 1;
+        BoundScan bound = binder.getScans().getLast();
+        TableScan scan = binder.getLogicalScan(scanId);
+        int nodeCount = scan == plannedScan && bound.partRowCount() == BoundScan.WHOLE_FILES
+                ? costModel.estimateScanNodeCount(bound.files().getFileCount())
+                : estimator.estimateNode(plannedScan).nodeCount();
         TableScan node = new TableScan(
-                scans.size(),
+                scanId,
                 scan.tableId(),
                 scan.tableName(),
-                columns,
-                filter,
+                scan.columns(),
+                scan.filter(),
                 scan.outputs(),
                 isReplicated,
                 scan.rollup());
-        long partRowCount = scan == plannedScan && !isReplicated && minRowCount == Long.MAX_VALUE
-                ? FileDivision.choosePartRowCount(
-                        node, pruned, estimator.estimateNode(scan).rowCount(), context)
-                : BoundScan.WHOLE_FILES;
-        scans.add(new BoundScan(
-                pruned.getTable(),
-                files,
-                scan == plannedScan ? null : new BoundScan.Narrowing(plannedScan, List.of()),
-                partRowCount,
-                pruner.getIndexes().areIndexesEnabled(pruned.getTable().getId())));
-        logicalScans.add(scan);
-        int nodeCount = scan == plannedScan && partRowCount == BoundScan.WHOLE_FILES
-                ? costModel.estimateScanNodeCount(files.getFileCount())
-                : estimator.estimateNode(plannedScan).nodeCount();
-        return new Branch(
-                pruner.getIndexes().restrictRows(node, scan, pruned), Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
+        return new Branch(node, Placement.SOURCE, 0, nodeCount, Branch.ANY_GROUP);
+    }
+
+    /**
+     * Returns what executes for barrier above input: an operator that keeps all rows. No runtime filter passes a Limit. Those
+     * on columns pass a Filter, but those on expressions, which a scan would evaluate on hidden rows, do not.
+     */
+    static PlanNode lowerBarrier(SecurityBarrier barrier, PlanNode input) {
+        return switch (barrier.pruning()) {
+            case UNRESTRICTED -> input;
+            case DEFERRED -> new Filter(input, Literal.TRUE);
+            case VISIBLE_KEYS, NONE -> new Limit(input, 0, Long.MAX_VALUE);
+        };
     }
 
     /** Brings all rows to the coordinator. */
@@ -197,14 +185,14 @@ final class FragmentBuilder {
     PlanNode routeRows(Distribution input, Estimate estimate, JoinRoute route, boolean keepsUnmatchedRows) {
         requireWholeFiles(route.receiver());
         KeyOrigin sender = route.sender();
-        BoundsRouting routing = new BoundsRouting(
-                getFileRanges(route.receiver()),
-                sender == null ? null : getFileRanges(sender),
-                keepsUnmatchedRows,
-                estimate.rowCount());
         return combineSources(input, estimate, branch -> {
-            PlanNode source = createSource(branch, Fragment.Output.BOUNDS, List.of(route.getSentKey()));
-            fragments.add(fragments.removeLast().withRouting(routing));
+            RemoteSource source = createSource(branch, Fragment.Output.BOUNDS, List.of(route.getSentKey()));
+            binder.applyStep(new BindingStep.RouteByBounds(
+                    source.fragmentId(),
+                    ScanKey.of(route.receiver()),
+                    sender == null ? null : ScanKey.of(sender),
+                    keepsUnmatchedRows,
+                    estimate.rowCount()));
             return source;
         });
     }
@@ -212,40 +200,33 @@ final class FragmentBuilder {
     /** Whether saving a shuffle is worth the nodes that origin's scan loses if its files stay whole. */
     boolean affordsWholeFiles(KeyOrigin origin) {
         int scanId = origin.scan().scanId();
-        BoundScan scan = scans.get(scanId);
+        BoundScan scan = binder.getScans().get(scanId);
         return context.acceptsRewrite(scan.partRowCount() == BoundScan.WHOLE_FILES
                 || MIN_PARTS_SPEEDUP * scan.files().getFileCount()
-                        > estimator.estimateNode(logicalScans.get(scanId)).nodeCount());
+                        > estimator.estimateNode(binder.getLogicalScan(scanId)).nodeCount());
     }
 
     /** Records that the plan relies on one node scanning all rows of each file of origin. */
     void requireWholeFiles(KeyOrigin origin) {
-        scans.set(origin.scan().scanId(), scans.get(origin.scan().scanId()).withWholeFiles());
+        binder.applyStep(new BindingStep.KeepWholeFiles(origin.scan().scanId()));
+    }
+
+    /** Records that the plan relies on no two files of origin sharing a value. */
+    void requireDisjointFiles(KeyOrigin origin) {
+        pruner.recordFileDependence();
+        requireWholeFiles(origin);
     }
 
     /** @param origin in a fragment of this plan */
     ScanRanges getRanges(KeyOrigin origin) {
-        return pruner.getRanges(logicalScans.get(origin.scan().scanId()), origin.column());
+        return binder.getRanges(ScanKey.of(origin));
     }
 
-    /** Drops the files of origin whose ranges intersect none of other, except for one if that would leave none. */
+    /** As BindingStep.RemoveUnmatchedFiles, if that leaves the other rows of origin unchanged. */
     void removeUnmatchedFiles(KeyOrigin origin, KeyOrigin other) {
-        if (!origin.isFilterable()) {
-            return;
+        if (origin.isFilterable()) {
+            binder.applyStep(new BindingStep.RemoveUnmatchedFiles(ScanKey.of(origin), ScanKey.of(other)));
         }
-        Map<Long, KeyRange> ranges = getRanges(origin).getRangesByFileId();
-        ScanRanges otherRanges = getRanges(other);
-        BoundScan scan = scans.get(origin.scan().scanId());
-        ScanSet files = scan.files().filterFiles(file -> {
-            KeyRange range = ranges.get(file.getFileId());
-            return range != null && otherRanges.countOverlaps(range) > 0;
-        });
-        scans.set(
-                origin.scan().scanId(),
-                scan.narrowFiles(
-                        files.isEmpty() ? scan.files().keepFirstFile() : files,
-                        logicalScans.get(origin.scan().scanId()),
-                        List.of()));
     }
 
     /** Ends branch in a fragment that keeps its rows, and returns a branch that reads all their columns. */
@@ -282,10 +263,6 @@ final class FragmentBuilder {
                 createSource(bounds, Fragment.Output.BROADCAST, List.of()), ranking, bucket));
         return states.withNode(new PlanNode.TopGroupFilter(
                 states.node(), createSource(candidates, Fragment.Output.BROADCAST, List.of()), ranking));
-    }
-
-    private FileRanges getFileRanges(KeyOrigin origin) {
-        return new FileRanges(origin.scan().scanId(), getRanges(origin).getRangesByFileId());
     }
 
     private PlanNode combineSources(Distribution input, Estimate estimate, Function<Branch, PlanNode> sourceFactory) {

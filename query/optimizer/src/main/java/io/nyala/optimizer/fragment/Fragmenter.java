@@ -1,7 +1,6 @@
 package io.nyala.optimizer.fragment;
 
 import io.nyala.function.expression.Expression.Column;
-import io.nyala.function.expression.Expression.Literal;
 import io.nyala.function.registry.FunctionRegistry;
 import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
@@ -11,6 +10,7 @@ import io.nyala.optimizer.estimate.CostModel;
 import io.nyala.optimizer.estimate.Estimate;
 import io.nyala.optimizer.partition.ScanRanges;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.template.PlanTemplate;
 import io.nyala.optimizer.tree.KeyOrigin;
 import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.optimizer.tree.PlanProperties;
@@ -101,7 +101,16 @@ public final class Fragmenter {
     }
 
     public PlannedQuery createFragments(PlanNode root) {
-        return builder.finishPlan(gatherPlan(root).branches().getFirst());
+        return bindTemplate(createTemplate(root));
+    }
+
+    public PlanTemplate createTemplate(PlanNode root) {
+        return builder.createTemplate(gatherPlan(root).branches().getFirst());
+    }
+
+    /** Binds the result of createTemplate to the files for which it was made. */
+    public PlannedQuery bindTemplate(PlanTemplate template) {
+        return builder.bindTemplate(template);
     }
 
     /** Every branch of the result emits the outputs of node, in their order. */
@@ -134,7 +143,7 @@ public final class Fragmenter {
             case SecurityBarrier barrier ->
                 // A TopN that PushLimits has left above barrier must not filter the groups below it.
                 distributePlan(barrier.input(), new Preference(preference.readRowCount, preference.keys))
-                        .addOperator(input -> lowerBarrier(barrier, input));
+                        .addOperator(input -> FragmentBuilder.lowerBarrier(barrier, input));
             case Project project -> distributeProject(project, preference);
             case Unary unary -> distributeUnary(unary, preference);
             case Join join -> joinDistributor.distributeJoin(join, preference.keys);
@@ -158,18 +167,6 @@ public final class Fragmenter {
                                     : Double.MAX_VALUE));
         }
         return distribution;
-    }
-
-    /**
-     * Returns what executes for barrier above input: an operator that keeps all rows. No runtime filter passes a Limit. Those
-     * on columns pass a Filter, but those on expressions, which a scan would evaluate on hidden rows, do not.
-     */
-    static PlanNode lowerBarrier(SecurityBarrier barrier, PlanNode input) {
-        return switch (barrier.pruning()) {
-            case UNRESTRICTED -> input;
-            case DEFERRED -> new Filter(input, Literal.TRUE);
-            case VISIBLE_KEYS, NONE -> new Limit(input, 0, Long.MAX_VALUE);
-        };
     }
 
     private Distribution distributeProject(Project project, Preference preference) {
@@ -304,7 +301,7 @@ public final class Fragmenter {
                         && ranges.getNullableFileCount() <= 1
                         && context.acceptsRewrite(
                                 Math.max(ranges.getMaxRowFraction(), 1.0 / input.getNodeCount()) <= maxNodeFraction)) {
-                    builder.requireWholeFiles(origin);
+                    builder.requireDisjointFiles(origin);
                     return true;
                 }
             }

@@ -268,7 +268,7 @@ final class JoinDistributor {
 
     private PlanNode replicatePlan(PlanNode root) {
         if (root instanceof SecurityBarrier barrier) {
-            return Fragmenter.lowerBarrier(barrier, replicatePlan(barrier.input()));
+            return FragmentBuilder.lowerBarrier(barrier, replicatePlan(barrier.input()));
         }
         PlanNode node = root instanceof TableScan scan
                 ? builder.createScan(scan, true, Long.MAX_VALUE).node()

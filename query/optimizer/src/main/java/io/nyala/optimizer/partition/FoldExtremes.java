@@ -73,6 +73,7 @@ public final class FoldExtremes implements OptimizerRule {
             }
         }
         if (!results.contains(null)) {
+            pruner.recordFileDependence();
             return new PlanNode.Values(aggregate.getOutputColumns(), List.of(List.copyOf(results)));
         }
         return conditions.contains(null)

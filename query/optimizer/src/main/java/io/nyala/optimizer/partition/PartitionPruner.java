@@ -69,6 +69,7 @@ public final class PartitionPruner {
     private final Map<RangesKey, ScanRanges> rangesByColumn = new HashMap<>();
     private final Map<Column, SortKey> preferredOrders = new HashMap<>();
     private final Set<Integer> unorderedTableIds = new HashSet<>();
+    private boolean hasFileDependence;
 
     /** @param root the analyzer's plan */
     public PartitionPruner(PlanningContext context, PlanNode root) {
@@ -113,18 +114,24 @@ public final class PartitionPruner {
         });
     }
 
+    /** Returns the first key of a TopN by which selectFiles should order the files of scan, or null. */
+    public @Nullable SortKey findOrder(TableScan scan) {
+        return preferredOrders.isEmpty() || unorderedTableIds.contains((int) scan.tableId())
+                ? null
+                : scan.outputs().stream()
+                        .map(preferredOrders::get)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+    }
+
     /**
-     * Returns the first files of scan that together hold at least minRowCount rows, or else all. For a TopN they ascend by
+     * Returns the first files of scan that together hold at least minRowCount rows, or else all. With a key, all files ascend by
      * the bound that comes first in its order; a worker reads its files backward for a descending one.
      */
-    public ScanSet selectFiles(TableScan scan, long minRowCount) {
+    public ScanSet selectFiles(TableScan scan, long minRowCount, @Nullable SortKey key) {
         PrunedScan pruned = pruneScan(scan);
-        SortKey key = scan.outputs().stream()
-                .map(preferredOrders::get)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
-        if (key == null || minRowCount != Long.MAX_VALUE || unorderedTableIds.contains((int) scan.tableId())) {
+        if (key == null || minRowCount != Long.MAX_VALUE) {
             return pruned.getFiles().limitRows(minRowCount);
         }
         ScanBounds scanBounds = createScanBounds(scan);
@@ -169,9 +176,21 @@ public final class PartitionPruner {
                 && indexes.findIndex(pruneScan(scan), column, keyCount) != null;
     }
 
-    /** Makes selectFiles ignore the order of any TopN for the statement's scans of tableId. */
+    /** Makes findOrder ignore the order of any TopN for the statement's scans of tableId. */
     public void disableOrdering(int tableId) {
         unorderedTableIds.add(tableId);
+    }
+
+    /**
+     * Records that the operators of the plan hold only for these files and literals, so that its template is not reused. A
+     * rule must call this if it takes more than an estimate from the files.
+     */
+    public void recordFileDependence() {
+        hasFileDependence = true;
+    }
+
+    public boolean hasFileDependence() {
+        return hasFileDependence;
     }
 
     void preferOrder(SortKey key) {
@@ -179,6 +198,7 @@ public final class PartitionPruner {
     }
 
     TopThreshold findThreshold(TableScan scan, SortKey key, long rowCount) {
+        recordFileDependence();
         return new TopThreshold(pruneScan(scan), createScanBounds(scan), key, rowCount);
     }
 

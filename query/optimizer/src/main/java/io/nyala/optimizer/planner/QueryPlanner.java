@@ -16,6 +16,7 @@ import io.nyala.optimizer.planner.OptimizerPasses.Trigger;
 import io.nyala.optimizer.rollup.RollupDefinitions;
 import io.nyala.optimizer.share.ShareEqualSubplans;
 import io.nyala.optimizer.state.PlanningState;
+import io.nyala.optimizer.template.PlanTemplate;
 import io.nyala.optimizer.tree.OptimizerRule;
 import io.nyala.optimizer.tree.Plans;
 import io.nyala.optimizer.tree.SharedPlans;
@@ -114,13 +115,15 @@ public final class QueryPlanner {
                 ? VisibleJoins.listJoins(plan, state.sharedPlans())
                 : List.of();
         runPhases(OptimizerPasses.OPTIMIZATION);
-        PlannedQuery query = new Fragmenter(state).createFragments(plan);
+        Fragmenter fragmenter = new Fragmenter(state);
+        PlanTemplate template = fragmenter.createTemplate(plan);
+        PlannedQuery query = fragmenter.bindTemplate(template);
         List<KeyQuery> keyQueries = KeyQueryPlanner.planKeyQueries(plan, state);
         assert PlanValidator.validateFragments(query.plan());
         assert keyQueries.stream()
                 .allMatch(keyQuery ->
                         PlanValidator.validateFragments(keyQuery.getQuery().plan()));
-        return new CheckedPlan(query.withKeyQueries(keyQueries), plan, orderedJoins, state);
+        return new CheckedPlan(template, query.withKeyQueries(keyQueries), plan, orderedJoins, state);
     }
 
     private void runPhases(List<Phase> phases) {

@@ -1,5 +1,6 @@
 package io.nyala.optimizer.rollup;
 
+import io.nyala.function.expression.Expression;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableMetadata;
 import io.nyala.optimizer.DerivedData;
@@ -92,6 +93,9 @@ public final class UseRollups implements OptimizerRule {
         }
         candidates.sort(Comparator.comparingDouble(candidate -> -candidate.savedRowCount));
         for (Candidate candidate : candidates) {
+            if (!matchesAnyLiterals(candidate.rollup.definition())) {
+                state.pruner().recordFileDependence();
+            }
             try {
                 return PlanTraversal.replaceInput(
                         results,
@@ -103,6 +107,10 @@ public final class UseRollups implements OptimizerRule {
         }
         reasonsByRollup.forEach(derivedData::recordMismatch);
         List<FactPath> proposingPaths = Plans.filterList(paths, path -> mayPropose(path.scan));
+        if (!proposingPaths.isEmpty()) {
+            // A template would seldom be reused, since a statement that may propose is planned again.
+            state.pruner().recordFileDependence();
+        }
         boolean hasProposal = false;
         for (FactPath path : proposingPaths) {
             hasProposal |= path.joined == null && tryPropose(path, grouping);
@@ -114,6 +122,13 @@ public final class UseRollups implements OptimizerRule {
         // The column ids of the plan, and so its cache key, must not depend on the sampling or on unused rollups.
         state.getAllocator().restoreCopy(initialAllocator);
         return aggregate;
+    }
+
+    /** Whether the values with which a query compares its columns cannot decide whether it matches definition. */
+    private static boolean matchesAnyLiterals(RollupDefinition definition) {
+        return definition.joined() == null
+                && definition.source().filter().equals(Expression.Literal.TRUE)
+                && definition.keys().stream().allMatch(Expression.Column.class::isInstance);
     }
 
     private Candidate createCandidate(FactPath path, Rollup rollup) throws MismatchException {
@@ -196,7 +211,8 @@ public final class UseRollups implements OptimizerRule {
         return !listRollups(scan).isEmpty() || mayPropose(scan);
     }
 
-    private boolean mayPropose(TableScan scan) {
+    /** Whether this statement proposes a rollup if it aggregates the rows of scan without one. */
+    public boolean mayPropose(TableScan scan) {
         if (!derivedData.acceptsProposals() || ScanTableIds.isHistorical(scan.tableId())) {
             return false;
         }

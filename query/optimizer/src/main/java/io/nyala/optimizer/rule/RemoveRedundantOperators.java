@@ -46,7 +46,10 @@ public final class RemoveRedundantOperators implements OptimizerRule {
         return switch (node) {
             case TableScan scan
             when splitConjuncts(scan.filter()).contains(Literal.FALSE)
-                    || pruner.pruneScan(scan).getFileCount() == 0 -> createEmpty(node);
+                    || pruner.pruneScan(scan).getFileCount() == 0 -> {
+                pruner.recordFileDependence();
+                yield createEmpty(node);
+            }
             case Aggregate aggregate when aggregate.keys().isEmpty() -> node;
             case TableWrite _ -> node;
             case Unary unary when Plans.isEmpty(unary.input()) -> createEmpty(node);

@@ -29,8 +29,13 @@ public record PlanningState(
         PlanCost planCost,
         boolean hasRecursion) {
     public static PlanningState createState(PlanningContext context, PlanNode root, Corrections corrections) {
+        return createState(context, root, corrections, new PartitionPruner(context, root));
+    }
+
+    /** @param pruner may have cached the files of scans, but no rule has used it */
+    public static PlanningState createState(
+            PlanningContext context, PlanNode root, Corrections corrections, PartitionPruner pruner) {
         SharedPlans sharedPlans = new SharedPlans();
-        PartitionPruner pruner = new PartitionPruner(context, root);
         CostModel costModel = new CostModel(context);
         CardinalityEstimator estimator = new CardinalityEstimator(context, pruner, sharedPlans, costModel, corrections);
         return new PlanningState(
