@@ -56,6 +56,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Several disks per worker](several-disks.md)
 - [Cold reads](cold-reads.md)
 - [Scan files](scan-files.md)
+- [Scan sets: files without an object each](scan-sets.md)
 - [Dividing a file among its replicas](file-parts.md)
 - [A backup that restores](backup.md)
 - [File bounds in the manifests](file-bounds.md)
@@ -102,6 +103,7 @@ One file per design decision: the problem, every option with its figures, and wh
 
 - [The optimizer and its cost model](query-planning.md)
 - [One rule interface, one shuffle size, and the time of planning](optimizer-structure.md)
+- [Plan templates, and their reuse across literals and commits](plan-templates.md)
 - [What each optimizer rule gains](optimizer-rules.md)
 - [Joins of two large tables: file bounds or hash buckets](join-routing.md)
 - [Key queries, and plans that backfired](key-queries.md)
@@ -141,6 +143,7 @@ One file per design decision: the problem, every option with its figures, and wh
 
 - [Replica choice, shuffles and hedging on 250 machines](scheduling.md)
 - [Query attempts as a simulated state machine](query-attempts.md)
+- [One loop that runs a query again](query-driver.md)
 - [Backup scans: late binding of files](backup-scans.md)
 - [Slow machines, hot files, receivers and racks](slow-and-hot-workers.md)
 - [Why single workers' queues jumped while the fleet was half idle](load-oscillation.md)

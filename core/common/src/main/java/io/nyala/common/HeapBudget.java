@@ -40,6 +40,7 @@ public enum HeapBudget {
     /** The files of one rollup that is built on demand. */
     REQUESTED_ROLLUP_FILES(200),
     PREPARED_PLAN_CACHE(200),
+    PLAN_TEMPLATE_CACHE(200),
     /** The result rows that have been encoded ahead for all clients. */
     ENCODED_RESULTS(128),
     /** One stored batch of a result, which a session holds decoded, and in part encoded, while its client reads. */

@@ -88,6 +88,10 @@ public final class Coordinator implements SessionProvider {
         return services.preparedPlans().getReuseCount();
     }
 
+    public long getReusedTemplateCount() {
+        return services.preparedPlans().getTemplates().getReuseCount();
+    }
+
     public WorkerMemory getMemory() {
         return services.memory();
     }

@@ -45,6 +45,7 @@ public enum OptionalRule {
     REVISE_JOINS,
     SPREAD_FREQUENT_KEYS,
     USE_JOIN_ROLLUPS,
+    REUSE_TEMPLATES,
     /** If disabled, the rules that depend on estimates apply wherever they are valid, so small test data reaches them. */
     CHECK_BENEFITS
 }

@@ -38,6 +38,10 @@ final class WorkerMetrics {
                 "nyala_reused_plans",
                 "Executions of prepared queries that skipped the optimizer",
                 coordinator.getReusedPlanCount());
+        metrics.addCounter(
+                "nyala_reused_templates",
+                "Queries that bound the plan of an earlier query of the same shape",
+                coordinator.getReusedTemplateCount());
         metrics.addGauge("nyala_query_memory_bytes", "Memory that fragments have reserved", engine.getReservedBytes());
         metrics.addGauge(
                 "nyala_buffer_memory_bytes",

@@ -34,6 +34,7 @@ import io.nyala.runtime.attempt.FaultDeadline;
 import io.nyala.runtime.attempt.QueryOutcome;
 import io.nyala.runtime.attempt.QueryResult;
 import io.nyala.runtime.attempt.RunOptions;
+import io.nyala.runtime.cache.PreparedPlans;
 import io.nyala.runtime.setting.ResourceGroup;
 import io.nyala.runtime.setting.SessionSettings;
 import io.nyala.runtime.setting.Setting;
@@ -95,9 +96,16 @@ public final class PlanRunner implements SourceQuery.Runner {
             SnapshotScope planScope, PlanNode root, List<Expression.Column> resultColumns, PlanNode analyzedRoot) {
         PlanningContext context = createAdaptiveContext(planScope);
         AdaptivePlanner planner = new AdaptivePlanner(root, resultColumns, context);
-        PlannedQuery query = statement.recordPlanning()
-                ? services.preparedPlans().planQuery(session.getRoleId(), root, resultColumns, context)
-                : QueryPlanner.planQuery(root, resultColumns, context);
+        PreparedPlans plans = services.preparedPlans();
+        PlannedQuery query;
+        if (statement.isExplained()) {
+            // A cached plan has the estimates of an earlier statement, and no notes on unused rollups.
+            query = QueryPlanner.planQuery(root, resultColumns, context);
+        } else if (statement.recordPlanning()) {
+            query = plans.planQuery(session.getRoleId(), root, resultColumns, context);
+        } else {
+            query = plans.getTemplates().planQuery(session.getRoleId(), root, resultColumns, context);
+        }
         return new Plan(planScope, query, analyzedRoot, planner);
     }
 

@@ -19,6 +19,9 @@ public interface QueryStatement {
     /** Adds the names of the tables and views of objectIds to the statement's row of the query history. */
     void recordTables(MetadataSnapshot snapshot, Collection<Integer> objectIds);
 
+    /** Whether the statement is an EXPLAIN, or the prepared statement that one executes. */
+    boolean isExplained();
+
     /** Counts a planning, and returns whether the statement has been planned often enough to cache its plan. */
     boolean recordPlanning();
 }

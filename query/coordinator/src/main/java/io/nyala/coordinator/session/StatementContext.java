@@ -58,6 +58,8 @@ public final class StatementContext implements QueryStatement {
     /** Whether this context exists only to write an InsertBuffer. */
     private boolean isFlushing;
 
+    private boolean isWithinExplain;
+
     public StatementContext(Session session, String text, Parameters parameters) {
         this(session, text, parameters, null);
     }
@@ -109,6 +111,7 @@ public final class StatementContext implements QueryStatement {
     /** Returns a context for the statement that EXECUTE names. */
     public StatementContext withStatement(PreparedStatement statement, Parameters newParameters) {
         StatementContext context = new StatementContext(session, text, newParameters, statement);
+        context.isWithinExplain = isExplained();
         context.trackedQuery = isDescribing() ? null : getTrackedQuery();
         return context;
     }
@@ -341,6 +344,12 @@ public final class StatementContext implements QueryStatement {
 
     boolean isTracked() {
         return trackedQuery != null;
+    }
+
+    @Override
+    public boolean isExplained() {
+        ParsedStatement parsed = prepared == null ? null : prepared.getParsedStatement();
+        return isWithinExplain || (parsed != null && parsed.statement() instanceof Statement.Explain);
     }
 
     @Override

@@ -44,8 +44,12 @@ public final class QueryPlanner {
     private @Nullable Set<PlanFeature> features;
 
     private QueryPlanner(PlanNode root, PlanningContext context, Corrections corrections) {
-        this.context = context;
-        this.state = PlanningState.createState(context, root, corrections);
+        this(root, PlanningState.createState(context, root, corrections));
+    }
+
+    private QueryPlanner(PlanNode root, PlanningState state) {
+        this.context = state.context();
+        this.state = state;
         this.plan = root;
     }
 
@@ -60,14 +64,17 @@ public final class QueryPlanner {
 
     static CheckedPlan planQuery(
             PlanNode root, List<Column> resultColumns, PlanningContext context, Corrections corrections) {
+        return planQuery(root, resultColumns, PlanningState.createState(context, root, corrections));
+    }
+
+    static CheckedPlan planQuery(PlanNode root, List<Column> resultColumns, PlanningState state) {
         Set<Column> seenColumns = new HashSet<>();
         List<Column> outputs = Plans.mapList(
                 resultColumns,
                 column -> seenColumns.add(column)
                         ? column
-                        : context.columnAllocator().allocateColumn(column.name(), column.type()));
-        return new QueryPlanner(new Project(root, outputs, List.copyOf(resultColumns)), context, corrections)
-                .createPlan();
+                        : state.getAllocator().allocateColumn(column.name(), column.type()));
+        return new QueryPlanner(new Project(root, outputs, List.copyOf(resultColumns)), state).createPlan();
     }
 
     /**

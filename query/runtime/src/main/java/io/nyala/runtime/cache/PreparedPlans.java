@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import io.nyala.common.HeapBudget;
-import io.nyala.function.expression.Expression;
 import io.nyala.function.expression.Expression.Column;
 import io.nyala.metadata.ScanTableIds;
 import io.nyala.metadata.relation.TableMetadata;
@@ -13,11 +12,8 @@ import io.nyala.optimizer.OptionalRule;
 import io.nyala.optimizer.PlannedQuery;
 import io.nyala.optimizer.PlanningContext;
 import io.nyala.optimizer.Rollup;
-import io.nyala.optimizer.planner.QueryPlanner;
-import io.nyala.optimizer.tree.NodeExpressions;
 import io.nyala.plan.PlanNode;
 import io.nyala.plan.PlanTraversal;
-import io.nyala.vector.codec.ValueCodec;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -31,7 +27,6 @@ import java.util.concurrent.atomic.LongAdder;
  * invalidation. Thread-safe.
  */
 public final class PreparedPlans {
-    private static final int BYTES_PER_OBJECT = 128;
     private static final int FINGERPRINT_SLOT_COUNT = 1 << 12;
 
     /** Bounds how long an entry keeps the manifests of a replaced table version in memory. */
@@ -52,6 +47,7 @@ public final class PreparedPlans {
             long nodeMemoryBytes,
             Set<OptionalRule> disabledRules) {}
 
+    private final TemplateCache templates = new TemplateCache();
     private final RecentFingerprints fingerprints = new RecentFingerprints(FINGERPRINT_SLOT_COUNT);
     private final LongAdder reuseCount = new LongAdder();
     private final Cache<Key, PlannedQuery> plans = Caffeine.newBuilder()
@@ -86,7 +82,7 @@ public final class PreparedPlans {
             storedPlan.scans().forEach(scan -> BoundScan.reserveMemory(context, scan.files()));
             return storedPlan;
         }
-        PlannedQuery plan = QueryPlanner.planQuery(root, resultColumns, context);
+        PlannedQuery plan = templates.planQuery(roleId, root, resultColumns, context);
         // The optimizer folds the clock and functions of the session into literals, and a key query refers to context.
         if (plan.keyQueries().isEmpty()
                 && fingerprints.recordFingerprint(key.hashCode())
@@ -94,6 +90,11 @@ public final class PreparedPlans {
             plans.put(key, plan);
         }
         return plan;
+    }
+
+    /** Returns the cache that plans whatever this one lacks. */
+    public TemplateCache getTemplates() {
+        return templates;
     }
 
     public long getReuseCount() {
@@ -108,32 +109,10 @@ public final class PreparedPlans {
                         .mapToLong(table -> table.getManifests().size()
                                 + (long) table.getColumns().size())
                         .sum();
-        long treeBytes = estimateTreeBytes(key.root)
-                + plan.plan().fragments().stream()
-                        .mapToLong(fragment -> estimateTreeBytes(fragment.root()))
-                        .sum();
+        long treeBytes = PlanSizes.estimateTreeBytes(key.root) + PlanSizes.estimatePlanBytes(plan.plan());
         long variableBytes = plan.scans().stream()
                 .mapToLong(scan -> scan.files().countVariableBytes())
                 .sum();
-        return Math.clamp(BYTES_PER_OBJECT * objectCount + treeBytes + variableBytes, 0, Integer.MAX_VALUE);
-    }
-
-    private static long estimateTreeBytes(PlanNode root) {
-        return PlanTraversal.listNodes(root).stream()
-                .mapToLong(
-                        node -> BYTES_PER_OBJECT * (1L + node.getOutputColumns().size())
-                                + estimateExpressionBytes(NodeExpressions.getExpressions(node)))
-                .sum();
-    }
-
-    private static long estimateExpressionBytes(List<Expression> expressions) {
-        long byteCount = 0;
-        for (Expression expression : expressions) {
-            byteCount += BYTES_PER_OBJECT
-                    + (expression instanceof Expression.Literal literal
-                            ? 16L * ValueCodec.encodeValue(literal.value()).size()
-                            : estimateExpressionBytes(expression.getChildren()));
-        }
-        return byteCount;
+        return Math.clamp(PlanSizes.BYTES_PER_OBJECT * objectCount + treeBytes + variableBytes, 0, Integer.MAX_VALUE);
     }
 }
