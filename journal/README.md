@@ -135,6 +135,8 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Distinct keys as bitmaps](distinct-bitmaps.md)
 - [A top-N of groups without its shuffle](top-groups.md)
 - [Duplicate keys in a join's build side](join-duplicates.md)
+- [Aggregate states at the key's code](dense-aggregation.md)
+- [Joins on unique dense keys](packed-joins.md)
 - [Joins on inequalities and disjunctions](range-joins.md)
 - [Encoding a large result](result-encoding.md)
 - [Frequent keys of a shuffled join](frequent-keys.md)
