@@ -32,6 +32,11 @@ Equality with the sum alone refuses the ids 1, 2, 3. So a record needs either a 
 addends of one sign, plus 1 for an empty text field, minus 2 if another number does not match. The threshold is 3 plus the decimal logarithm of the number of files, since a tree of thousands of small parts has coincidences.
 A labelled record with half of the sum shows subtotals, which are not skipped. The weights are estimates, and were not fitted to a collection of files.
 
+## Cost
+
+The client's user time for 1.5 million rows of six columns, in three alternating runs on three busy cores, was 4.9, 4.7 and 5.0 s in 0.6, and 5.3, 6.9 and 5.3 s in a build with these checks.
+Of 120 spellings of two ordinary files, loaded with `--create` by both, only the one with a row of totals has another result.
+
 ## What remains
 
 A word list that starts with `address`; subtotals without a grand total; `1500, 2500, 3000, 7000` under an unknown label; averages; a translated row count in a file of one column.
