@@ -214,6 +214,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [The promise check of 0.6](promise-check-0.6.md)
 - Settled leads of 0.6: [access](leads-of-access-0.6.md), [answers and files](leads-of-answers-and-files-0.6.md), [commits](leads-of-commits-0.6.md), [operations](leads-of-operations-0.6.md)
 - [A review of the tests that release 0.6 changed](review-of-changed-tests-0.6.md)
+- [A review of the tests that release 0.7 changed](review-of-changed-tests-0.7.md)
 - [Restoring the weak tests](restored-tests.md)
 - [Which errors the history checker accepts without a fault](history-checker-conflicts.md)
 - [The promise check of release 0.5](promise-check-0.5.md)

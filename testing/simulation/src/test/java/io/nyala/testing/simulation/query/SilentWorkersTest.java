@@ -10,16 +10,20 @@ import io.nyala.storage.local.ReplicaFailureException;
 import io.nyala.testing.harness.KnownBug;
 import io.nyala.testing.simulation.MembershipCluster;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SilentWorkersTest {
     private static final int WORKER_COUNT = 8;
     private static final int SEED_COUNT = 10;
+    private static final Duration LONG_FILE_TIME = Duration.ofMillis(500);
 
     /** The holders of a file fail together, but a retry finds each silent one only after its own timeout. */
     @Test
@@ -135,7 +139,9 @@ class SilentWorkersTest {
     @Test
     void longThirdAttemptAnswersAfterADeathAndOneCutLink() {
         for (int seed = 0; seed < 20; seed++) {
-            QueryCluster.Run run = startAfterADeath(seed, "worker-6"::equals).awaitEnd(Duration.ofSeconds(60));
+            QueryCluster cluster = createClusterAfterADeath(seed, "worker-6"::equals);
+
+            QueryCluster.Run run = startLongShuffle(cluster).awaitEnd(Duration.ofSeconds(60));
 
             assertThat(run.error).as("seed %d", seed).isNull();
             assertThat(run.supervisor.getAttemptCount()).isEqualTo(3);
@@ -143,33 +149,57 @@ class SilentWorkersTest {
         }
     }
 
-    /** The first link that is found silent decides which receiver is excluded, and so the duration and whether worker-2 is needed. */
+    /**
+     * The first link that is found silent decides which receiver is excluded, and so the files of the other workers. Without
+     * worker-3, only worker-2 holds some files, and finds a further silent link when it has scanned them.
+     */
     @Test
     void deadlineEndsNoLongThirdAttemptAfterADeathAndTheCutLinksOfOneSender() {
         int answeredCount = 0;
         for (int seed = 0; seed < 20; seed++) {
-            QueryCluster.Run run = startAfterADeath(
-                            seed, name -> name.startsWith("worker-") && !name.equals("worker-0"))
-                    .awaitEnd(Duration.ofSeconds(70));
+            QueryCluster cluster =
+                    createClusterAfterADeath(seed, name -> name.startsWith("worker-") && !name.equals("worker-0"));
+            QueryCluster.Run run = startLongShuffle(cluster);
+            cluster.simulator.runUntil(
+                    "the third attempt has started",
+                    Duration.ofSeconds(26),
+                    () -> run.supervisor.getAttemptCount() == 3);
+            long startNanos = cluster.simulator.getNanos();
 
-            if (run.error == null) {
+            run.awaitEnd(Duration.ofSeconds(60));
+
+            Duration attemptTime = Duration.ofNanos(cluster.simulator.getNanos() - startNanos);
+            Map<String, Long> fileCounts = cluster.scannerNamesByFileId.values().stream()
+                    .collect(Collectors.groupingBy(name -> name, Collectors.counting()));
+            Duration expectedTime;
+            if (fileCounts.containsKey("worker-3")) {
                 answeredCount++;
+                assertThat(run.error).as("seed %d", seed).isNull();
+                expectedTime = LONG_FILE_TIME.multipliedBy(Collections.max(fileCounts.values()));
             } else {
                 assertThat(run.error).hasMessageContaining("cannot send rows").hasMessageNotContaining("cannot retry");
+                expectedTime =
+                        LONG_FILE_TIME.multipliedBy(fileCounts.get("worker-2")).plusSeconds(7);
             }
+            assertThat(attemptTime).as("seed %d", seed).isCloseTo(expectedTime, Duration.ofSeconds(1));
             assertThat(run.supervisor.getAttemptCount()).isEqualTo(3);
-            assertThat(run.elapsed).isGreaterThan(Duration.ofSeconds(20));
         }
         assertThat(answeredCount).isGreaterThanOrEqualTo(15);
     }
 
     /** @param isCutOff selects the receivers that worker-2 cannot reach */
-    private static QueryCluster.Run startAfterADeath(int seed, Predicate<String> isCutOff) {
+    private static QueryCluster createClusterAfterADeath(int seed, Predicate<String> isCutOff) {
         QueryCluster cluster = new QueryCluster(seed, WORKER_COUNT);
         cluster.network.getProcess(MembershipCluster.HEALTH).killProcess();
         cluster.network.getProcess("worker-4").killProcess();
         cluster.network.addPartition((sender, receiver) -> sender.equals("worker-2") && isCutOff.test(receiver));
-        cluster.membership.getWorkerNames().forEach(name -> cluster.slowdowns.put(name, 500));
+        cluster.membership
+                .getWorkerNames()
+                .forEach(name -> cluster.slowdowns.put(name, (int) LONG_FILE_TIME.toMillis()));
+        return cluster;
+    }
+
+    private static QueryCluster.Run startLongShuffle(QueryCluster cluster) {
         ModelQuery query = ModelQuery.create(
                         ModelQuery.Shape.SHUFFLE,
                         WORKER_COUNT,
