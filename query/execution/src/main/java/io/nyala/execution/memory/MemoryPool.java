@@ -426,9 +426,11 @@ public final class MemoryPool {
         if (query.isEvicted || !account.tryPinBytes(deltaBytes, (long) (1.25 * (double) account.limitBytes))) {
             throw createPoolError(requester.ownerName);
         }
-        long excessBytes = account.getPinnedBytes() - account.limitBytes;
+        // Evicted queries release memory without the pool's monitor, so their bytes cannot be subtracted from its
+        // count.
+        long excessBytes = deltaBytes - account.limitBytes;
         for (QueryMemory other : queries) {
-            excessBytes -= other.isEvicted ? other.account.getPinnedBytes() : 0;
+            excessBytes += other.isEvicted ? 0 : other.account.getPinnedBytes();
         }
         if (excessBytes > 0) {
             QueryMemory largest = MemoryShares.chooseEviction(queries, query, deltaBytes);

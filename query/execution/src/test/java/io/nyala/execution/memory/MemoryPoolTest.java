@@ -14,6 +14,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryPoolTest {
     private static final long MEBIBYTE = 1 << 20;
@@ -187,6 +189,33 @@ class MemoryPoolTest {
                 assertThat(error).hasMessageContaining("this is the largest");
             }
         }
+    }
+
+    /** The idle queries prolong each decision of the full pool. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memoryThatAnEvictedQueryIsReleasingEvictsNoOther(boolean closesWholeQuery) {
+        for (int index = 0; index < 200; index++) {
+            pool.registerQuery(MEBIBYTE, _ -> {}).markGrown();
+        }
+        MemoryReservation growing = first.createReservation("Join");
+        for (int round = 0; round < 2000; round++) {
+            growing.close();
+            try (QueryMemory evicted = pool.registerQuery(90 * MEBIBYTE, _ -> {})) {
+                MemoryReservation largest = evicted.createReservation("Sort");
+                largest.setBytes(90 * MEBIBYTE);
+                growing.setBytes(20 * MEBIBYTE);
+
+                CompletableFuture<Void> release =
+                        CompletableFuture.runAsync(closesWholeQuery ? evicted::close : largest::close);
+                while (!release.isDone()) {
+                    growing.addBytes(MEBIBYTE);
+                    growing.addBytes(-MEBIBYTE);
+                }
+            }
+        }
+
+        assertThat(failedQueries).isEmpty();
     }
 
     @Test
