@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,6 +38,9 @@ public final class VisibilityFence {
     private final FenceEnvironment environment;
     private final ControlLoop controlLoop;
     private final Set<FenceRule> rules;
+    /** Any thread adds to it. */
+    private final Queue<Request> arrivals = new ConcurrentLinkedQueue<>();
+
     private List<Request> queuedRequests = new ArrayList<>();
     private int runningRoundCount;
     private volatile List<String> awaitedNames = List.of();
@@ -64,14 +69,17 @@ public final class VisibilityFence {
     /** Thread-safe; has the contract of MetadataService.getFencedSnapshot. */
     public CompletableFuture<MetadataSnapshot> getFencedSnapshot(long minVersion, boolean allowStale) {
         Request request = new Request(minVersion, allowStale, this::getAwaitedNames);
-        controlLoop.execute(() -> {
-            scheduleWhilePending(request, MetadataService.TIMEOUT, () -> finishUnfenced(request));
-            if (allowStale) {
-                scheduleWhilePending(request, STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
-            }
-            startRequest(request);
-        });
+        arrivals.add(request);
+        controlLoop.execute(this::startArrivals);
         return request.result;
+    }
+
+    /** All requests that have arrived share a round, so the control loop's work per query falls as their rate rises. */
+    private void startArrivals() {
+        for (Request request = arrivals.poll(); request != null; request = arrivals.poll()) {
+            startRequest(request);
+        }
+        startRound();
     }
 
     /** As getFencedSnapshot, but never through another delegate. Call on the control loop. */
@@ -119,9 +127,13 @@ public final class VisibilityFence {
 
     /** A request whose delegate fails or is late gets a round of this worker. */
     private void startRequest(Request request) {
+        scheduleWhilePending(request, MetadataService.TIMEOUT, () -> finishUnfenced(request));
+        if (request.allowStale) {
+            scheduleWhilePending(request, STALE_READ_TIMEOUT, () -> completeIfStaleAllowed(request));
+        }
         CompletableFuture<LogPosition> delegated = environment.catchUpFromDelegate();
         if (delegated == null) {
-            enqueueRequest(request);
+            queuedRequests.add(request);
             return;
         }
         scheduleWhilePending(request, DELEGATE_TIMEOUT, () -> delegated.cancel(false));
