@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class TaskScheduler implements AutoCloseable {
     private static final long TIME_SLICE_NANOS = 2_000_000;
 
+    private static final int MAX_SPIN_COUNT = 1000;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final List<Slot> slots;
@@ -140,7 +142,7 @@ public final class TaskScheduler implements AutoCloseable {
             long cpuNanos = sliceCpuNanos;
             sliceCpuNanos = 0;
             if (isContended) {
-                lock.lock();
+                spinForLock();
             } else if (!lock.tryLock()) {
                 // The slice has delayed no other query, so its charge is not worth a wait.
                 return;
@@ -250,6 +252,18 @@ public final class TaskScheduler implements AutoCloseable {
     void enqueueQuery(QueryQueue query) {
         addArrival(query);
         wakeThreadForBacklog();
+    }
+
+    /** The lock is held for less time than it takes to park and wake a thread. */
+    @SuppressWarnings("LockNotBeforeTry")
+    private void spinForLock() {
+        for (int spinCount = 0; spinCount < MAX_SPIN_COUNT; spinCount++) {
+            if (!lock.isLocked() && lock.tryLock()) {
+                return;
+            }
+            Thread.onSpinWait();
+        }
+        lock.lock();
     }
 
     private void addArrival(QueryQueue query) {

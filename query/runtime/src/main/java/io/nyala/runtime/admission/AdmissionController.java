@@ -13,16 +13,20 @@ import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the queries of one coordinator. It enforces the concurrency limits of roles, and bounds the short queries that
  * start at a time, and the queries whose buffers are in its heap. The owner with the fewest running queries for its weight goes first.
- * Thread-safe. Other threads are woken only outside the monitor, since they could preempt its holder.
+ * Thread-safe. A thread that finds the lock taken leaves its change to the holder, since parked threads would form a convoy.
  */
 public final class AdmissionController {
     public static final int MAX_QUEUED_QUERY_COUNT = 500;
@@ -30,6 +34,9 @@ public final class AdmissionController {
 
     /** A query that has run this long was underestimated or waits for a fault, and leaves the short lane. */
     static final long MAX_LANE_NANOS = 100_000_000;
+
+    /** Some tens of microseconds, which is less than it takes to park and wake a thread. */
+    private static final int MAX_SPIN_COUNT = 2000;
 
     private static final int QUERIES_PER_PROCESSOR = 16;
     private static final int SATURATED_QUERIES_PER_PROCESSOR = 4;
@@ -62,7 +69,10 @@ public final class AdmissionController {
         private long startNanos = clock.getNanos();
 
         private Bound bound;
-        private boolean isGranted;
+        private volatile boolean isGranted;
+
+        /** As of the request or the last admitWaiters. Null until the request has been applied. */
+        private volatile @Nullable String queueReason;
 
         private Slot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
             this.bound = bound;
@@ -80,9 +90,7 @@ public final class AdmissionController {
         /** @param delayNanos the longest time for which the finished query has waited for a processor on one worker */
         public void recordDelay(long delayNanos) {
             if (isShort && work == Work.READ) {
-                synchronized (AdmissionController.this) {
-                    writeThrottle.recordRead(owner, delayNanos, clock.getNanos());
-                }
+                changeSlots(() -> writeThrottle.recordRead(owner, delayNanos, clock.getNanos()));
             }
         }
 
@@ -93,23 +101,14 @@ public final class AdmissionController {
                     boundCounts.merge(Bound.SHORT, -1, Integer::sum);
                     boundCounts.merge(Bound.LARGE, 1, Integer::sum);
                     bound = Bound.LARGE;
+                    grantSlots();
                 }
             });
         }
 
         /** Returns why the query waits. */
         public String getQueueReason() {
-            synchronized (AdmissionController.this) {
-                if (!isWithinRoleLimit(this)) {
-                    return "the role is at max_concurrent_queries = " + roleLimit;
-                }
-                if (!isWithinBound(this)) {
-                    return "the coordinator is at its limit of running queries";
-                }
-                return isEligible(this)
-                        ? "the coordinator is at its limit of short queries"
-                        : "the role's writes yield to the reads of other roles";
-            }
+            return Objects.requireNonNull(queueReason);
         }
 
         @Override
@@ -132,7 +131,13 @@ public final class AdmissionController {
     private final WriteThrottle<Slot> writeThrottle;
     private final BooleanSupplier isClusterSaturated;
 
-    // The monitor guards the following fields, and those of the slots.
+    private final ReentrantLock lock = new ReentrantLock();
+    private final Queue<Runnable> pendingChanges = new ConcurrentLinkedQueue<>();
+
+    /** The size of waiters. */
+    private volatile int waiterCount;
+
+    // The lock guards the following fields, and those of the slots.
     /** In arrival order. */
     private final Set<Slot> waiters = new LinkedHashSet<>();
     /** The granted slots in the short lane, oldest first. */
@@ -147,6 +152,9 @@ public final class AdmissionController {
 
     /** The waiters that are not short. */
     private int longWaiterCount;
+
+    /** Those whose futures releaseLock completes. */
+    private final List<Slot> grantedSlots = new ArrayList<>();
 
     public AdmissionController(MonotonicClock clock, int processorCount, BooleanSupplier isClusterSaturated) {
         this(
@@ -178,13 +186,28 @@ public final class AdmissionController {
 
     private Slot requestSlot(ShareOwner owner, long roleLimit, boolean isShort, Work work, Bound bound) {
         Slot slot = new Slot(owner, roleLimit, isShort, work, bound);
+        if (isShort && waiterCount >= MAX_QUEUED_QUERY_COUNT) {
+            runLocked(() -> {
+                if (isQueueFull(owner.roleId())) {
+                    throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
+                }
+            });
+        }
         changeSlots(() -> {
-            if (isShort && waiters.size() >= MAX_QUEUED_QUERY_COUNT && isQueueFull(owner.roleId())) {
-                throw createOverloadError("%d queries are already queued on this worker".formatted(waiters.size()));
-            }
             waiters.add(slot);
             longWaiterCount += isShort ? 0 : 1;
+            grantSlots();
+            slot.queueReason = slot.isGranted ? "" : describeWait(slot);
         });
+        for (int spinCount = 0; slot.queueReason == null && spinCount < MAX_SPIN_COUNT; spinCount++) {
+            Thread.onSpinWait();
+        }
+        if (slot.queueReason == null) {
+            runLocked(() -> {});
+        }
+        if (slot.isGranted) {
+            slot.grantFuture.complete(null);
+        }
         return slot;
     }
 
@@ -199,10 +222,11 @@ public final class AdmissionController {
      */
     public void admitWaiters() {
         List<Slot> expiredSlots = new ArrayList<>(0);
-        changeSlots(() -> {});
-        synchronized (this) {
+        runLocked(() -> {
+            grantSlots();
             long nowNanos = clock.getNanos();
             for (Slot slot : waiters) {
+                slot.queueReason = describeWait(slot);
                 if (!isEligible(slot)) {
                     slot.startNanos = nowNanos;
                 } else if (slot.isShort && nowNanos - slot.startNanos > MAX_QUEUE_TIME.toNanos()) {
@@ -210,26 +234,75 @@ public final class AdmissionController {
                 }
             }
             expiredSlots.forEach(this::removeWaiter);
-        }
+        });
         expiredSlots.forEach(slot -> slot.grantFuture.completeExceptionally(
                 createOverloadError("the query was queued for %d s".formatted(MAX_QUEUE_TIME.toSeconds()))));
     }
 
-    /** Applies change under the monitor, and admits the waiters that the bounds then allow. */
+    /** Applies change under the lock, in order with all others, on this thread or soon on the one that holds the lock. */
     private void changeSlots(Runnable change) {
-        List<Slot> grantedSlots = new ArrayList<>(1);
-        synchronized (this) {
-            change.run();
-            long nowNanos = clock.getNanos();
-            while (!laneSlots.isEmpty() && nowNanos - laneSlots.getFirst().startNanos > MAX_LANE_NANOS) {
-                laneSlots.removeFirst();
-            }
-            for (Slot slot = findNextWaiter(); slot != null; slot = findNextWaiter()) {
-                grantSlot(slot, nowNanos);
-                grantedSlots.add(slot);
+        pendingChanges.add(change);
+        combineChanges();
+    }
+
+    /** Waits for the lock, and runs action after the pending changes. */
+    private void runLocked(Runnable action) {
+        lock.lock();
+        try {
+            applyChanges();
+            action.run();
+        } finally {
+            releaseLock();
+            combineChanges();
+        }
+    }
+
+    private void combineChanges() {
+        while (!pendingChanges.isEmpty() && lock.tryLock()) {
+            try {
+                applyChanges();
+            } finally {
+                releaseLock();
             }
         }
-        grantedSlots.forEach(slot -> slot.grantFuture.complete(null));
+    }
+
+    private void applyChanges() {
+        for (Runnable change = pendingChanges.poll(); change != null; change = pendingChanges.poll()) {
+            change.run();
+        }
+    }
+
+    /** Wakes other threads only afterwards, since they could preempt this one. */
+    private void releaseLock() {
+        List<Slot> slots = List.copyOf(grantedSlots);
+        grantedSlots.clear();
+        waiterCount = waiters.size();
+        lock.unlock();
+        slots.forEach(slot -> slot.grantFuture.complete(null));
+    }
+
+    private void grantSlots() {
+        long nowNanos = clock.getNanos();
+        while (!laneSlots.isEmpty() && nowNanos - laneSlots.getFirst().startNanos > MAX_LANE_NANOS) {
+            laneSlots.removeFirst();
+        }
+        for (Slot slot = findNextWaiter(); slot != null; slot = findNextWaiter()) {
+            grantSlot(slot, nowNanos);
+            grantedSlots.add(slot);
+        }
+    }
+
+    private String describeWait(Slot slot) {
+        if (!isWithinRoleLimit(slot)) {
+            return "the role is at max_concurrent_queries = " + slot.roleLimit;
+        }
+        if (!isWithinBound(slot)) {
+            return "the coordinator is at its limit of running queries";
+        }
+        return isEligible(slot)
+                ? "the coordinator is at its limit of short queries"
+                : "the role's writes yield to the reads of other roles";
     }
 
     private void grantSlot(Slot slot, long nowNanos) {
@@ -271,6 +344,7 @@ public final class AdmissionController {
         if (slot.work != Work.PARSING) {
             runningCounts.addAmount(slot.owner, -1);
         }
+        grantSlots();
     }
 
     private @Nullable Slot findNextWaiter() {

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.nyala.common.share.ShareOwner;
 import io.nyala.runtime.admission.AdmissionController.Slot;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +24,28 @@ class AdmissionControllerTest {
     private final AtomicLong nowNanos = new AtomicLong();
     private final AtomicBoolean isSaturated = new AtomicBoolean(true);
     private final AdmissionController controller = new AdmissionController(nowNanos::get, 1, isSaturated::get);
+
+    @Test
+    void concurrentSessionsKeepTheRoleLimitAndLoseNoGrant() {
+        AdmissionController shared = new AdmissionController(System::nanoTime, 4, () -> false);
+        AtomicInteger runningCount = new AtomicInteger();
+        Runnable session = () -> {
+            for (int queryIndex = 0; queryIndex < 5000; queryIndex++) {
+                try (AdmissionController.Slot slot = shared.requestSlot(ShareOwner.ofRole(1), 3, true, false)) {
+                    assertThat(slot.getGrantFuture()).succeedsWithin(Duration.ofSeconds(30));
+                    assertThat(runningCount.incrementAndGet()).isLessThanOrEqualTo(3);
+                    slot.recordDelay(0);
+                    runningCount.decrementAndGet();
+                }
+            }
+        };
+        try (ExecutorService threads = Executors.newFixedThreadPool(8)) {
+            IntStream.range(0, 8)
+                    .mapToObj(_ -> CompletableFuture.runAsync(session, threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
 
     @Test
     void shortWritesYieldWhileTheReadsOfAnotherRoleAreDelayed() {
