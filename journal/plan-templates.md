@@ -55,7 +55,7 @@ decided the form, and each is in a test:
 | `WHERE a = 5 GROUP BY a, b` | `RemoveRedundantKeys` copies the value | A template with an equal literal that is not the slot's object, or without one of its slots, is not stored |
 | A rollup with a filter, a join or a computed key | The value decides whether it matches | Such a candidate records a dependence |
 
-The last check of the fifth row is also a backstop for future rules, but it cannot see one that derives a different value and keeps the original.
+The check of the fifth row is also a backstop for future rules, but it cannot see one that derives a different value and keeps the original.
 
 ## The cache
 
@@ -84,6 +84,11 @@ them read cold tables. So only joins have a shape. A join that is never stored p
 
 Of 457 reuses among 1,000 statements, 453 gave the plan and files that the optimizer gives. The other four were `top_carriers` near the point where eager aggregation breaks even.
 A first weight estimate was five times the measured 6.7 KB of an entry, which filled the cache of a test's small heap and stopped all reuse.
+
+Through JDBC on three workers, a join of three small TPC-H tables with fresh literals took 6.2 to 7.8 ms instead of 6.6 to 8.5, or 6 to 9% less (medians of four rounds of 400, two sessions
+in turn, after a first round with 3% less). The freight mix was not run with and without the cache.
+
+`PlanTemplateTest` fails if `hasFileDependence` always returns false, and if the checks of the form and of copied literals are removed.
 
 ## What is left
 

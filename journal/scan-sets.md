@@ -21,7 +21,22 @@ object. It resolves the holders once per set, and a worker's confirmations once 
 
 ## Results
 
-The plans and file lists of 1,000 freight queries are identical to those of release 0.6.
+An aggregate over all files of a table on 1,000 workers, in one JVM. Processor milliseconds, medians of three alternating runs of 11 repetitions. The machine had a
+load average above 40, and runs of one build differed up to twofold. Encoding covers only the file lists of the start messages, and now includes their decoding.
+
+| Files | Plan: 0.6, now | Place | Encode | MB allocated before encoding |
+|--:|--:|--:|--:|--:|
+| 10,000 | 2.6, 1.9 | 12.5, 10.3 | 3.5, 2.4 | 3.8, 1.5 |
+| 100,000 | 8.2, 2.1 | 70, 47 | 32, 29 | 27, 4.4 |
+| 1,000,000 | 66, 2.2 | 620, 363 | 550, 462 | 263, 32 |
+
+Planning now follows the manifests. Placement and encoding still follow the files, and 10,000 files gain only a fifth.
+
+The plans and file lists of 1,000 freight queries are identical to those of release 0.6. So is `EXPLAIN` of all 125 TPC-H and TPC-DS queries at scale 0.05 on three workers,
+with and without `check_benefits`. These comparisons include the binding of [templates](plan-templates.md), but not their cache.
+
+Three alternating runs of `benchmark pruning` first suggested 16% more time, with single queries between 0.5 and 4.1 times. That was the machine. With both builds in one JVM and
+alternating after each query, three runs with C1's code gave 0.88 to 1.06 for its 14 queries, 0.95 to 1.04 for four freight classes, and 0.65 to 0.68 for sweeps.
 
 ## What stands in the way
 
