@@ -41,6 +41,8 @@ final class OidcIssuer implements IdentityProvider {
     /** Marks an entry of external_groups as a value of the token's claim. */
     private static final String GROUP_PREFIX = "oidc:";
 
+    private static final String NAME_DELIMITER = "[\\s,;|\"'\\[\\]]";
+
     /** Three parts in base64url, of which the first is a JSON object. */
     private static final Pattern TOKEN = Pattern.compile("e[wy][\\w-]{14,}\\.[\\w-]+\\.[\\w-]*");
 
@@ -116,7 +118,7 @@ final class OidcIssuer implements IdentityProvider {
         return new Verification(selectGroups(claims, groupNames), () -> checkSessionEnd(sessionEnd));
     }
 
-    /** Returns null if the token has no list of groups. Issuers send it only for a scope that the client has requested. */
+    /** Returns null if the token has no list of group names. Issuers send it only for a scope that the client has requested. */
     private @Nullable Set<String> selectGroups(JWTClaimsSet claims, Set<String> groupNames) {
         // Section 5.6.2 of OpenID Connect Core 1.0, and the form that Entra ID uses for tokens in URLs.
         boolean isOverage =
@@ -129,13 +131,29 @@ final class OidcIssuer implements IdentityProvider {
                             + "; let the issuer send only the groups of this application");
         }
         Object claim = claims.getClaim(groupsClaim);
-        if (!((claim instanceof String name ? List.of(name) : claim) instanceof List<?> claimedNames)) {
+        if (!((claim instanceof String name ? List.of(name) : claim) instanceof List<?> claimedNames)
+                || !claimedNames.stream().allMatch(String.class::isInstance)) {
             return null;
         }
-        return groupNames.stream()
-                .filter(name -> claimedNames.contains(
-                        name.startsWith(GROUP_PREFIX) ? name.substring(GROUP_PREFIX.length()) : name))
+        Set<String> matchingNames = groupNames.stream()
+                .filter(name -> claimedNames.contains(removePrefix(name)))
                 .collect(Collectors.toSet());
+        // An issuer that joins the names in one string sends a valid claim only for a user with one group.
+        boolean mayBeJoined = claim instanceof String text
+                && matchingNames.isEmpty()
+                && groupNames.stream().anyMatch(name -> containsDelimitedName(text, removePrefix(name)));
+        return mayBeJoined ? null : matchingNames;
+    }
+
+    private static String removePrefix(String groupName) {
+        return groupName.startsWith(GROUP_PREFIX) ? groupName.substring(GROUP_PREFIX.length()) : groupName;
+    }
+
+    private static boolean containsDelimitedName(String text, String name) {
+        return text.contains(name)
+                && Pattern.compile("(^|" + NAME_DELIMITER + ")" + Pattern.quote(name) + "($|" + NAME_DELIMITER + ")")
+                        .matcher(text)
+                        .find();
     }
 
     private static Optional<Duration> checkSessionEnd(Instant sessionEnd) {

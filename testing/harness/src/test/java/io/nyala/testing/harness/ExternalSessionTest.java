@@ -102,12 +102,19 @@ class ExternalSessionTest extends SingleSignOnTestBase {
                 for (JWTClaimsSet.Builder claims : List.of(
                         issuer.createClaims(userName).claim("groups", null),
                         issuer.createClaims(userName).claim("groups", Map.of()),
+                        issuer.createClaims(userName).claim("groups", List.of(Map.of("value", "temps"))),
+                        issuer.createClaims(userName).claim("groups", "drivers,temps"),
+                        issuer.createClaims(userName).claim("groups", "temps drivers"),
+                        issuer.createClaims(userName).claim("groups", "analysts; temps"),
+                        issuer.createClaims(userName).claim("groups", "[\"drivers\", \"temps\"]"),
                         issuer.createClaims(userName).claim("hasgroups", true).claim("groups", null),
                         issuer.createClaims(userName).claim("_claim_names", Map.of("groups", "src1")))) {
                     assertRefused(userName, issuer.signToken(claims), "28P01");
                 }
             }
             logIn("temp", "password-of-temp").close();
+            logIn("temp", issuer.signToken(issuer.createClaims("temp").claim("groups", "temps"))).close();
+            logIn("newcomer", issuer.signToken(issuer.createClaims("newcomer").claim("groups", "former-temps"))).close();
             assertThat(executeSql(session, "TABLE rates")).hasSize(10);
 
             for (String otherEntry : List.of("; temps", "")) {
