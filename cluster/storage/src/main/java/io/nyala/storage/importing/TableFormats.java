@@ -35,8 +35,8 @@ public final class TableFormats {
     private static final Pattern PAIMON_OR_HUDI_FILE_NAME = Pattern.compile(
             "(^|/)((data|changelog)-" + UUID + "-\\d+|" + UUID + "(-\\d+)?_\\d+-\\d+-\\d+_\\d{14,17})\\.parquet$");
 
-    /** Earlier releases of delta-rs put the table's version before the UUID, and a counter after it. */
-    private static final Pattern DELTA_RS_FILE_NAME = Pattern.compile("(^|/)\\d+-" + UUID + "-\\d+\\.parquet$");
+    /** Earlier releases of delta-rs put the table's version before the UUID, and a counter after it. A date has more digits. */
+    private static final Pattern DELTA_RS_FILE_NAME = Pattern.compile("(^|/)\\d{1,7}-" + UUID + "-\\d+\\.parquet$");
 
     /** The directories of a transactional Hive table. The numbers are write ids, a statement id and a transaction id. */
     private static final Pattern HIVE_DIRECTORY = Pattern.compile(
