@@ -212,6 +212,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Tests with the shipped defaults](shipped-defaults-in-tests.md)
 - [The state of the correctness work for 0.6](state-of-0.6.md)
 - [The promise check of 0.6](promise-check-0.6.md)
+- [The check of the fixes of leaks and wrong loads in 0.7](leak-and-load-check.md)
 - Settled leads of 0.6: [access](leads-of-access-0.6.md), [answers and files](leads-of-answers-and-files-0.6.md), [commits](leads-of-commits-0.6.md), [operations](leads-of-operations-0.6.md)
 - [A review of the tests that release 0.6 changed](review-of-changed-tests-0.6.md)
 - [A review of the tests that release 0.7 changed](review-of-changed-tests-0.7.md)

@@ -37,8 +37,23 @@ A labelled record with half of the sum shows subtotals, which are not skipped. T
 The client's user time for 1.5 million rows of six columns, in three alternating runs on three busy cores, was 4.9, 4.7 and 5.0 s in 0.6, and 5.3, 6.9 and 5.3 s in a build with these checks.
 Of 120 spellings of two ordinary files, loaded with `--create` by both, only the one with a row of totals has another result.
 
+### Totals that other records follow
+
+An [independent check](../leak-and-load-check.md) loaded `Total` above `Average`, above a note, and in two concatenated reports, with doubled sums.
+
+| Option | Result |
+|---|---|
+| Also test the last few records | Misses concatenations and subtotals |
+| Match the label against every record | A regular expression for each text field of every load |
+| **Test a labelled record against the sums before it, if one of its numbers is as large as its chunk's sum so far** | Chosen. The first subtotal of a file has those sums too |
+
+Such a record is never skipped, since the later ones may be no data either. It needs two addends, a value of ten units for each file of the tree, and a first record without a label.
+
+The same check found false refusals of small files in which `All` or `Total` is a value: the id 3 is the sum of 1 and 2, and a constant year is the sum of one other row, or half that of two.
+A first column of row numbers is now no evidence, and so few addends count only if every number of the record matches.
+
 ## What remains
 
-A word list that starts with `address`; subtotals without a grand total; `1500, 2500, 3000, 7000` under an unknown label; averages; a translated row count in a file of one column.
+A word list that starts with `address`; subtotals without a label or a grand total; `1500, 2500, 3000, 7000` under an unknown label; averages; a translated row count in a file of one column.
 
 **Tests.** `LoadReportRowsTest` and `LoadTextTest.keepsTheFirstRecordOfTextWithoutAHeader`; their 23 refusals failed before. `keepsAFirstRecordThatHasACommonColumnName` is the expected failure.

@@ -24,7 +24,8 @@ class TableFormatsTest {
     void dateOrTimeBeforeAUuidIsNoTableVersion() {
         String suffix = "-" + new UUID(1, 2) + "-0.parquet";
         FileOrigin origin = new FileOrigin(false, false, false, false, null, false);
-        assertThatThrownBy(() -> TableFormats.checkDataFile("a/12" + suffix, origin)).hasMessageContaining("Delta Lake");
+        assertThatThrownBy(() -> TableFormats.checkDataFile("a/12" + suffix, origin))
+                .hasMessageContaining("Delta Lake");
         assertThatCode(() -> {
                     TableFormats.checkDataFile("a/20260131" + suffix, origin);
                     TableFormats.checkDataFile("a/1769817600" + suffix, origin);

@@ -1,29 +1,43 @@
 package io.nyala.cli.load;
 
 import io.nyala.cli.load.CsvRecords.Row;
-import io.nyala.common.NyalaException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums the numbers of consecutive CSV records, to find a first or last record that holds the sums of the others. See
+ * Sums the numbers of consecutive CSV records, to find a record that holds the sums of the others, or of those before it. See
  * journal/bugs/lake-1483-text-without-a-header.md. Confined to one thread at a time.
  */
 final class CsvTotals {
     private static final Pattern LABEL = Pattern.compile(
-            "(?iu)\\W*(((grand|overall) )?(totals?|sum)( .*)?|.* total|all|overall|summe|gesamt\\p{L}*|insgesamt"
+            "(?iu)\\W*(((grand|overall) )?((sub-?)?totals?|sum)( .*)?|.* total|all|overall|summe|gesamt\\p{L}*|insgesamt"
                     + "|totale|totaal|totalt|somme|soma|suma|summa|razem|celkem|итого|всего|合計|合计|总计|합계)\\W*");
 
     /** The evidence, in matching decimal digits, that a record of a single file needs if it has no label. */
     private static final int MIN_SCORE = 3;
 
+    /** The least value, in units of its last digit, of a sum that other records follow in a single file. */
+    private static final int MIN_INNER_SUM_UNITS = 10;
+
+    private static final int MAX_LABEL_LENGTH = 200;
+    private static final int MAX_CANDIDATE_COUNT = 16;
     private static final double RELATIVE_SUM_ERROR = 1e-12;
+    private static final double MAX_RELATIVE_ROUNDING_ERROR = 0.01;
+    private static final String REMOVAL_HINT =
+            "Remove those records from the file, or use --totals keep if they are data.";
+
+    /** @param units the greatest of the sums that row has, in units of its last digit */
+    private record InnerTotals(Row row, double units) {}
 
     private final CsvOptions options;
     private final double[] sums;
@@ -32,6 +46,12 @@ final class CsvTotals {
     private final long[] textCounts;
     private @Nullable Row firstRow;
     private @Nullable Row lastRow;
+
+    /** The state after each added record with a label whose numbers are large enough to be sums. */
+    private final List<CsvTotals> candidates = new ArrayList<>();
+
+    /** The labelled record that matches the sums of the records before it best. */
+    private @Nullable InnerTotals innerTotals;
 
     CsvTotals(int columnCount, CsvOptions options) {
         this.options = options;
@@ -73,21 +93,47 @@ final class CsvTotals {
         }
         firstRow = firstRow == null ? row : firstRow;
         lastRow = row;
+        boolean mayHaveSum = false;
         for (int index = 0; index < sums.length; index++) {
             String field = row.fields()[index];
             double value = parseNumber(field);
             if (Double.isNaN(value)) {
                 textCounts[index] += field.isEmpty() ? 0 : 1;
             } else if (value != 0) {
+                // This spares most records the search for a label. Earlier chunks add to the sum.
+                mayHaveSum |= Math.abs(value) * (1 + MAX_RELATIVE_ROUNDING_ERROR) >= Math.abs(sums[index]);
                 sums[index] += value;
                 absoluteSums[index] += Math.abs(value);
                 nonZeroCounts[index]++;
             }
         }
+        if (mayHaveSum && candidates.size() < MAX_CANDIDATE_COUNT && hasLabel(row)) {
+            candidates.add(copySums());
+        }
     }
 
-    /** @param other has the records that follow those of this */
+    /** @param other has the records that follow those of this, which start at the first of the file */
     void mergeFollowing(CsvTotals other) {
+        for (CsvTotals candidate : other.candidates) {
+            CsvTotals prefix = copySums();
+            prefix.addSums(candidate);
+            Row row = Objects.requireNonNull(prefix.lastRow);
+            // A label in the first record shows that it is an ordinary value, or that the totals precede their rows.
+            double units = hasLabel(Objects.requireNonNull(prefix.firstRow)) ? 0 : prefix.findRoundedSum(row, 1, 2);
+            if (units > (innerTotals == null ? 0 : innerTotals.units)) {
+                innerTotals = new InnerTotals(row, units);
+            }
+        }
+        addSums(other);
+    }
+
+    private CsvTotals copySums() {
+        CsvTotals copy = new CsvTotals(sums.length, options);
+        copy.addSums(this);
+        return copy;
+    }
+
+    private void addSums(CsvTotals other) {
         firstRow = firstRow == null ? other.firstRow : firstRow;
         lastRow = other.lastRow == null ? lastRow : other.lastRow;
         for (int index = 0; index < sums.length; index++) {
@@ -115,39 +161,65 @@ final class CsvTotals {
                 if (hasRoundedSum(row, 1)) {
                     return row;
                 } else if (hasRoundedSum(row, 2)) {
-                    throw createSubtotalsError(row);
+                    throw CsvRecords.createError(
+                                    row.lineNumber(),
+                                    "the record may be a row of totals, and others subtotals: it has half of their sums")
+                            .withHint(REMOVAL_HINT);
                 }
             } else if (scoreRow(row) >= MIN_SCORE + Math.log10(fileCount)) {
                 return row;
             }
         }
+        if (innerTotals != null && innerTotals.units >= (double) MIN_INNER_SUM_UNITS * fileCount) {
+            throw CsvRecords.createError(
+                            innerTotals.row.lineNumber(),
+                            "the record may be a row of totals, and later ones more totals or notes:"
+                                    + " it has the sums of the records before it")
+                    .withHint(REMOVAL_HINT);
+        }
         return null;
     }
 
-    private static NyalaException createSubtotalsError(Row row) {
-        return CsvRecords.createError(
-                        row.lineNumber(),
-                        "the record may be a row of totals, and others subtotals: it has half of their sums")
-                .withHint("Remove those records from the file, or use --totals keep if they are data.");
+    private boolean hasLabel(Row row) {
+        return Arrays.stream(row.fields())
+                .filter(field ->
+                        !field.isEmpty() && field.length() <= MAX_LABEL_LENGTH && Double.isNaN(parseNumber(field)))
+                .anyMatch(LABEL.asMatchPredicate());
     }
 
-    private static boolean hasLabel(Row row) {
-        return Arrays.stream(row.fields()).anyMatch(LABEL.asMatchPredicate());
-    }
-
-    /** Whether a number of row, times factor, is the sum of the others of its column, which may all have been rounded. */
-    private boolean hasRoundedSum(Row row, int factor) {
+    /**
+     * Returns the greatest number of row that, times factor, is the sum of at least minAddendCount others of its column, in
+     * units of its last digit, or 0.
+     */
+    private double findRoundedSum(Row row, int factor, int minAddendCount) {
+        double units = 0;
         for (int index = 0; index < sums.length; index++) {
             double value = parseNumber(row.fields()[index]);
-            if (Math.abs(value) > 0) {
-                double roundingError =
-                        Math.min(getUnit(value) * (double) nonZeroCounts[index] / 2, Math.abs(value) / 100);
-                if (getDeviation(index, value, factor) <= roundingError) {
-                    return true;
-                }
+            long count = nonZeroCounts[index];
+            boolean isRowNumber = index == 0 && value == count && 2 * sums[index] == value * (value + 1);
+            if (count > minAddendCount && !isRowNumber && isRoundedSum(index, value, factor)) {
+                units = Math.max(units, Math.abs(value) / getUnit(value));
             }
         }
-        return false;
+        return units;
+    }
+
+    /** A constant column, such as a year, matches with as many addends as factor, so then all columns must match. */
+    private boolean hasRoundedSum(Row row, int factor) {
+        boolean hasOnlySums = IntStream.range(0, sums.length).allMatch(index -> {
+            double value = parseNumber(row.fields()[index]);
+            return Double.isNaN(value) || value == 0 || isRoundedSum(index, value, factor);
+        });
+        return findRoundedSum(row, factor, hasOnlySums ? factor : factor + 1) > 0;
+    }
+
+    /** The addends may all have been rounded. */
+    private boolean isRoundedSum(int index, double value, int factor) {
+        return Math.abs(value) > 0
+                && getDeviation(index, value, factor)
+                        <= Math.min(
+                                getUnit(value) * (double) nonZeroCounts[index] / 2,
+                                Math.abs(value) * MAX_RELATIVE_ROUNDING_ERROR);
     }
 
     /** Estimates the negative decimal logarithm of the probability that a record of data matches the sums this well. */

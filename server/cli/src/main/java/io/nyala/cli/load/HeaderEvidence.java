@@ -14,7 +14,7 @@ final class HeaderEvidence {
     private static final Set<String> COLUMN_NAMES = Set.of(("address author brand category city code color comment"
                     + " comments company country currency date department description email filename firstname gender id key"
                     + " label language lastname location message name note notes owner path phone product question region"
-                    + " sku status street subject surname tag text timestamp title type url username uuid value word zip")
+                    + " sku state status street subject surname tag text timestamp title type url username uuid value word zip")
             .split(" ", -1));
 
     private static final Pattern COMPOUND_NAME = Pattern.compile(

@@ -88,6 +88,37 @@ class LoadReportRowsTest extends LoadTestBase {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "Total,12.75 Average,6.38",
+                "Total,12.75 , Source:finance,",
+                "Subtotal,12.75 Turku,9 Subtotal,9",
+                "Total,12.75 depot,kg Turku,9 Kiel,2 Total,11"
+            })
+    void neverSkipsTotalsThatOtherRecordsFollow(String records) throws Exception {
+        Path file = writeText("a.csv", "depot,kg\nOslo,5.5\nRiga,7.25\n" + records.replace(' ', '\n'));
+        String message = "line 4: the record may be a row of totals";
+        assertLoadFails(file, message, "--create", "--repeated-headers", "skip");
+        assertLoadFails(file, message, "--create", "--repeated-headers", "skip", "--totals", "skip");
+        assertLoadSucceeds(file, "--create", "--repeated-headers", "skip", "--totals", "keep");
+    }
+
+    @Test
+    void findsTheTotalsOfManyChunksAboveANote() throws Exception {
+        Path file =
+                writeText("a.csv", "depot,kg\n" + "Oslo,1.5\n".repeat(300_000) + "Total,450000\nSource: finance,\n");
+        assertLoadFails(file, "line 300002: the record may be a row of totals", "--create");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,name 1,Male 2,Female 3,All",
+                "id,name 1,All 2,Active",
+                "id,name 1,a 2,b 3,All 4,c",
+                "id,company,year 1,Shell,2024 2,BP,2024 3,Total,2024",
+                "audience,year,cost all,2025,120.5 young,2025,80 old,2025,33",
+                "cpu,cores,idle all,4,91.5 all,4,77.1",
+                "cpu,idle all,20.5 all,10.25 all,30.75 all,5",
+                "State,Abbreviation Alabama,AL Alaska,AK",
                 "id,name 1,a 2,b 3,c",
                 "id,name 1,a 2,b 3,",
                 "id,kg,price 0,0,0 1,11,1.25 2,22,2.50 3,33,3.75",

@@ -113,8 +113,10 @@ class ExternalSessionTest extends SingleSignOnTestBase {
                 }
             }
             logIn("temp", "password-of-temp").close();
-            logIn("temp", issuer.signToken(issuer.createClaims("temp").claim("groups", "temps"))).close();
-            logIn("newcomer", issuer.signToken(issuer.createClaims("newcomer").claim("groups", "former-temps"))).close();
+            logIn("temp", issuer.signToken(issuer.createClaims("temp").claim("groups", "temps")))
+                    .close();
+            logIn("newcomer", issuer.signToken(issuer.createClaims("newcomer").claim("groups", "former-temps")))
+                    .close();
             assertThat(executeSql(session, "TABLE rates")).hasSize(10);
 
             for (String otherEntry : List.of("; temps", "")) {
