@@ -44,6 +44,19 @@ Every row changes by one mechanism, except for the two marked, which also join.
 With [the joins](packed-joins.md), the mean freight query went from 391 to 366 ms, **0.94**. The gain is in the final step: a grouping whose states are all merged gains a third,
 and one under a [top group filter](top-groups.md) little. The 0.57 of an experiment on an Ice Lake Xeon was not reproduced here.
 
+**The project's suites** ran three times each, alternately, on one worker with three cores at load averages of 50 to 94. They measure elapsed time, and show no difference beyond that noise.
+
+| Before / after | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| TPC-H at scale 1, geometric mean in ms | 99 / 83 | 85 / 122 | 93 / 91 |
+| The market suite with 4 million rows | 115 / 125 | 176 / 142 | 140 / 146 |
+| `operator GROUP_DENSE_INTEGERS`, ns, each side's runs in order of their times | 11 / 14 | 19 / 14 | 26 / 26 |
+| `JOIN_LARGE_DENSE`, likewise | 25 / 7 | 26 / 8 | 27 / 9 |
+| `GROUP_CLUSTERED_INTEGERS`, likewise | 11 / 24 | 14 / 26 | 66 / 67 |
+
+The large join is the exception, and **the clustered grouping may be a regression**: its 200,000 sorted groups fit one table, which needs no lookup. Four further pairs ended at 52 / 19, 63 / 56, 99 / 82 and 55 / 38, before
+the compiler had finished. It needs a quiet machine. If it is confirmed, a table of ascending runs should be converted only when it is full.
+
 **Distinct keys.** Setting a bit in 3.7 MB of [pages](distinct-bitmaps.md) took 14 ns in the profile, whether or not a separate loop tested it first. Bits now wait in one queue per 64 KiB chunk, which takes 3 ns.
 A flat bitmap would miss the cache as often, and a dense table takes 64 times the memory, so the pages stayed.
 
