@@ -10,6 +10,7 @@ import io.nyala.benchmark.disk.ExternalScanCommand;
 import io.nyala.benchmark.disk.ImportCommand;
 import io.nyala.benchmark.disk.RefillCommand;
 import io.nyala.benchmark.freight.FreightCommand;
+import io.nyala.benchmark.freight.slice.RestartCommand;
 import io.nyala.benchmark.kernel.KernelCommand;
 import io.nyala.benchmark.kernel.OperatorCommand;
 import io.nyala.benchmark.largeworker.LargeWorkerCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
             OverloadCommand.class,
             PruningCommand.class,
             RefillCommand.class,
+            RestartCommand.class,
             SyntheticCommand.class,
             TpcCommand.class,
         })
