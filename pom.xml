@@ -433,7 +433,7 @@
                 <exclude>%regex[.*/harness/(CommandLine|LoginGuess|RollingRestart|SingleSignOn|Web\w+)Test.*]</exclude>
                 <exclude>%regex[.*/execution/.*/(Aggregation|Join|Sort|Window)Test.*]</exclude>
                 <exclude>%regex[.*/storage/.*/(AlterTraffic|Compactor|FileDownloader|ImportRequests|ReplicaRe\w+)Test.*]</exclude>
-                <exclude>%regex[.*/(CertificateAuthority|ColdScan|FatalErrors|NettyTransport|RaftReplica|Spill|WarmUp)Test.*]</exclude>
+                <exclude>%regex[.*/(CertificateAuthority|ColdScan|FatalErrors|NettyTransport|RaftReplica|Spill|(Tls)?WarmUp)Test.*]</exclude>
                 <exclude>%regex[.*/(File\w+Storage|BackupCopier|Interoperability|RandomEvaluation|\w+Fuzz)Test.*]</exclude>
               </excludes>
             </configuration>

@@ -7,6 +7,8 @@ import io.nyala.common.SqlState;
 import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
+import io.nyala.daemon.warmup.BlockingCompilation;
+import io.nyala.daemon.warmup.CompilerPriority;
 import io.nyala.vector.kernel.KernelSwitch;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +43,9 @@ public final class DaemonMain {
         try {
             Settings settings = Settings.load(role, configFile, flags);
             configureLogging(settings.getValue(DaemonSetting.LOG_LEVEL));
+            if (CompilerPriority.IS_ENABLED) {
+                BlockingCompilation.enableBlocking();
+            }
             FatalErrors.enableExit();
             HeapWatchdog.startWatching(HeapWatchdog.WINDOW);
             settings.findValue(DaemonSetting.PARENT_PID).ifPresent(DaemonMain::haltAfterProcess);

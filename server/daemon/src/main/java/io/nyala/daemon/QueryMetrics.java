@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** Counts the statements that this worker has coordinated. */
 final class QueryMetrics {
     final LatencyHistory latencyHistory = new LatencyHistory(InstantSource.system());
+    final LongAdder finishedCount = new LongAdder();
     private final Histogram durations = Histogram.builder()
             .name("nyala_query_duration_seconds")
             .help("The duration of the statements that this worker coordinated")
@@ -21,6 +22,7 @@ final class QueryMetrics {
     private final LongAdder scannedRowCount = new LongAdder();
 
     void recordQuery(QueryInfo query) {
+        finishedCount.increment();
         latencyHistory.recordStatement(query.getElapsedNanos(), query.getState().equals("failed"));
         durations.labelValues(query.getState()).observe(query.getElapsedNanos() / 1e9);
         retryCount.add(Math.max(0, query.getAttemptCount() - 1));

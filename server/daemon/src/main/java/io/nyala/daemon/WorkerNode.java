@@ -15,6 +15,7 @@ import io.nyala.daemon.proto.NodeStatus;
 import io.nyala.daemon.warmup.CompilerPriority;
 import io.nyala.daemon.warmup.HeapGrowthLimiter;
 import io.nyala.daemon.warmup.WarmUp;
+import io.nyala.daemon.warmup.WorkerActivity;
 import io.nyala.daemon.web.ClusterOverview;
 import io.nyala.daemon.web.WebBackend;
 import io.nyala.execution.ExecutionConfig;
@@ -63,6 +64,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -200,18 +202,19 @@ final class WorkerNode implements Node {
         if (CompilerPriority.IS_ENABLED) {
             context.addResource(CompilerPriority.startLowering(coordinator.getQueryRunner()::isWarm));
         }
+        TransportConfig network = context.network.transport();
+        TlsConfig tls = network.tls();
+        SSLContext tlsContext = tls == null ? null : tls.createJdkServerContext();
         if (settings.getValue(DaemonSetting.WARM_UP_ROUNDS) > 0) {
             context.addResource(WarmUp.startRounds(
                     settings.getValue(DaemonSetting.DATA_DIRECTORY).resolve("warm-up"),
                     settings.getValue(DaemonSetting.WARM_UP_ROUNDS),
                     settings.getValue(DaemonSetting.WARM_UP_TIMEOUT),
-                    () -> {
-                        // The remaining rounds would take most of a processor from the handshakes.
-                        if (hasJoined) {
-                            membership.getConnectedFuture().join();
-                        }
-                        return WarmUp.hasSteadyWork(coordinator);
-                    }));
+                    tlsContext,
+                    new WorkerActivity(
+                            coordinator,
+                            queryMetrics.finishedCount::sum,
+                            () -> hasJoined && !membership.getConnectedFuture().isDone())));
         }
         connectToPeers();
         while (!metadataLoaded.await(WAIT_NOTICE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
@@ -223,13 +226,12 @@ final class WorkerNode implements Node {
                     FeatureLevel.MINIMUM,
                     context.settings.getValue(DaemonSetting.CATALOG_ADDRESSES));
         }
-        TransportConfig network = context.network.transport();
-        TlsConfig tls = network.tls();
+
         InetSocketAddress address =
                 new InetSocketAddress(network.bindHost(), context.settings.getValue(DaemonSetting.SQL_PORT));
         PgServerConfig config = new PgServerConfig(
                 address,
-                tls == null ? null : tls.createJdkServerContext(),
+                tlsContext,
                 context.settings.getValue(DaemonSetting.MAX_CONNECTIONS),
                 coordinator.getMemory().messages());
         try {

@@ -80,7 +80,7 @@ public final class PgServer implements AutoCloseable {
      * Returns when none is left, or after timeout.
      */
     public void drainConnections(Duration timeout) throws InterruptedException {
-        closeServerSocket();
+        stopAccepting();
         long startNanos = System.nanoTime();
         while (getConnectionCount() > 0 && System.nanoTime() - startNanos < timeout.toNanos()) {
             registry.getConnections().forEach(PgConnection::requestShutdown);
@@ -91,7 +91,7 @@ public final class PgServer implements AutoCloseable {
     /** Closes every connection, which cancels its statement. */
     @Override
     public void close() {
-        closeServerSocket();
+        stopAccepting();
         pauseCounter.close();
         registry.getConnections().forEach(PgConnection::closeSocket);
     }
@@ -123,7 +123,8 @@ public final class PgServer implements AutoCloseable {
         }
     }
 
-    private void closeServerSocket() {
+    /** Keeps the open connections. */
+    public void stopAccepting() {
         try {
             serverSocket.close();
         } catch (IOException e) {

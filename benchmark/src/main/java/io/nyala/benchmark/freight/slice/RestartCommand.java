@@ -29,7 +29,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Measures how soon restarted workers reach their steady rate of small queries. */
-@Command(name = "restart", description = "Restarts pinned workers, saturates them with small queries, and prints their rate over time.")
+@Command(
+        name = "restart",
+        description = "Restarts pinned workers, saturates them with small queries, and prints their rate over time.")
 public final class RestartCommand implements Callable<Integer> {
     private static final int PERIOD_SECONDS = 5;
     private static final int PACED_PERIOD_SECONDS = 15;
@@ -60,10 +62,14 @@ public final class RestartCommand implements Callable<Integer> {
     @Option(names = "--seconds", description = "The last 10 give the steady rate. Default: ${DEFAULT-VALUE}")
     private int durationSeconds = 60;
 
-    @Option(names = "--idle-seconds", description = "The wait between the start and the traffic. Default: ${DEFAULT-VALUE}")
+    @Option(
+            names = "--idle-seconds",
+            description = "The wait between the start and the traffic. Default: ${DEFAULT-VALUE}")
     private int idleSeconds = 0;
 
-    @Option(names = "--pause-ms", description = "Measures the latency of one session with this pause between queries instead")
+    @Option(
+            names = "--pause-ms",
+            description = "Measures the latency of one session with this pause between queries instead")
     private int pauseMillis = 0;
 
     @Option(names = "--cluster-argument", description = "Passed on to nyala cluster start")
@@ -72,9 +78,15 @@ public final class RestartCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException, SQLException, ExecutionException {
         Path nyalaCommand = otherCommand == null ? BenchmarkCluster.getOwnCommand() : otherCommand;
-        List<String> arguments = Stream.concat(Stream.of("--tls", "--set=warm-up-rounds=" + DaemonSetting.WARM_UP_ROUNDS.defaultValue()), clusterArguments.stream()).toList();
-        try (BenchmarkCluster launched = BenchmarkCluster.startCluster(nyalaCommand, directory, workerCount, arguments)) {
-            List<String> urls = launched.listWorkers().stream().map(BenchmarkCluster.Worker::sqlUrl).toList();
+        List<String> arguments = Stream.concat(
+                        Stream.of("--tls", "--set=warm-up-rounds=" + DaemonSetting.WARM_UP_ROUNDS.defaultValue()),
+                        clusterArguments.stream())
+                .toList();
+        try (BenchmarkCluster launched =
+                BenchmarkCluster.startCluster(nyalaCommand, directory, workerCount, arguments)) {
+            List<String> urls = launched.listWorkers().stream()
+                    .map(BenchmarkCluster.Worker::sqlUrl)
+                    .toList();
             List<Query> queries = createQueries(urls.getFirst());
             SliceCluster cluster = new SliceCluster(directory, coreCount);
             cluster.launcher.stopNodes(cluster.workers);
@@ -90,7 +102,8 @@ public final class RestartCommand implements Callable<Integer> {
             int[] rates = measureRates(urls, queries);
             printThreadTimes(cluster, cluster.workers.getFirst());
             double steadyRate = (rates[rates.length - 1] + rates[rates.length - 2]) / 2.0;
-            System.out.printf("Answers/s per %d s: %s%nSeconds 5 to 10: %d/s, %.0f%% of the steady rate%n",
+            System.out.printf(
+                    "Answers/s per %d s: %s%nSeconds 5 to 10: %d/s, %.0f%% of the steady rate%n",
                     PERIOD_SECONDS, Arrays.toString(rates), rates[1], 100 * rates[1] / steadyRate);
         }
         return 0;
@@ -115,7 +128,9 @@ public final class RestartCommand implements Callable<Integer> {
         int id = random.nextInt(DAY_COUNT * ROWS_PER_DAY);
         String day = "DATE '2026-01-01' + " + id / ROWS_PER_DAY;
         return switch (random.nextInt(4)) {
-            case 0, 1 -> "SELECT account_id, price, channel, reference FROM orders WHERE day = %s AND id = %d".formatted(day, id);
+            case 0, 1 ->
+                "SELECT account_id, price, channel, reference FROM orders WHERE day = %s AND id = %d"
+                        .formatted(day, id);
             case 2 -> """
                     SELECT tier, count(*), sum(price) FROM orders JOIN accounts USING (account_id)
                     WHERE day = %s AND price > %d GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 5""".formatted(day, id % 900);
@@ -152,10 +167,14 @@ public final class RestartCommand implements Callable<Integer> {
                 session.get();
             }
         }
-        return IntStream.range(0, answerCounts.length()).map(period -> answerCounts.get(period) / PERIOD_SECONDS).toArray();
+        return IntStream.range(0, answerCounts.length())
+                .map(period -> answerCounts.get(period) / PERIOD_SECONDS)
+                .toArray();
     }
 
-    private static void runSession(String url, List<Query> queries, Random random, long startNanos, AtomicIntegerArray answerCounts) throws SQLException {
+    private static void runSession(
+            String url, List<Query> queries, Random random, long startNanos, AtomicIntegerArray answerCounts)
+            throws SQLException {
         try (Connection connection = BenchmarkCluster.openConnection(url);
                 Statement statement = connection.createStatement()) {
             while (true) {
@@ -198,7 +217,9 @@ public final class RestartCommand implements Callable<Integer> {
     private static void printThreadTimes(SliceCluster cluster, NodeSpec worker) throws IOException {
         Map<String, Long> secondsByName = new TreeMap<>();
         for (ProcessHandle process : cluster.launcher.findProcesses(List.of(worker))) {
-            ThreadTime.readTimes(process).values().forEach(time -> secondsByName.merge(time.name(), time.getTicks(), Long::sum));
+            ThreadTime.readTimes(process)
+                    .values()
+                    .forEach(time -> secondsByName.merge(time.name(), time.getTicks(), Long::sum));
         }
         secondsByName.replaceAll((_, ticks) -> Math.round(ticks / 100.0));
         secondsByName.values().removeIf(seconds -> seconds == 0);

@@ -15,7 +15,8 @@ import io.nyala.daemon.Daemon;
 import io.nyala.daemon.DaemonMain;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.daemon.config.Settings;
-import io.nyala.daemon.warmup.WarmUp;
+import io.nyala.daemon.warmup.BlockingCompilation;
+import io.nyala.daemon.warmup.SampleStatements;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.management.JMException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +42,9 @@ public final class TrainingRun {
     private static final Logger LOG = LoggerFactory.getLogger(TrainingRun.class);
     private static final int WORKER_COUNT = 4;
     private static final int ROUND_COUNT = 5;
+    private static final int LARGE_QUERY_ROUND_COUNT = 20;
     private static final int SMALL_QUERY_ROUND_COUNT = 150;
+    private static final int SMALL_QUERIES_PER_ROUND = 60;
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     private TrainingRun() {}
@@ -70,9 +74,13 @@ public final class TrainingRun {
     private static void runWorkload(Path root) {
         try (PortReservation ports = Ports.reserveNodePorts(WORKER_COUNT + 4)) {
             logStep(1, "starting a temporary cluster");
+            // Loads the management classes that a starting worker needs.
+            BlockingCompilation.enableBlocking();
+            BlockingCompilation.disableBlocking();
             ClusterDirectory directory = new ClusterDirectory(root);
             ClusterSpec spec = ClusterSpec.create(
                     new ClusterOptions(WORKER_COUNT, 3, ports.getBasePort(), null, Map.of("bootstrap-workers", "1")));
+            directory.createCertificate();
             directory.writeSpec(spec);
             List<Daemon> daemons = startDaemons(directory, spec);
             ClusterLauncher launcher = new ClusterLauncher(directory);
@@ -86,7 +94,7 @@ public final class TrainingRun {
             NyalaCommand.createCommandLine().execute("sql", "--url", url, "-c", "SELECT count(*) FROM shipments");
             daemons.getFirst().close();
             createDaemon(directory, spec, spec.nodes().getFirst()).start();
-        } catch (IOException | SQLException | InterruptedException e) {
+        } catch (IOException | SQLException | InterruptedException | JMException e) {
             throw new IllegalStateException(e);
         }
     }
@@ -106,15 +114,30 @@ public final class TrainingRun {
     }
 
     /** Makes the code that runs once per query or per file hot, so that the cache has its profiles too. */
-    private static void runSmallQueries(Statement statement) throws IOException, SQLException {
+    private static void runSmallQueries(Statement statement) throws SQLException {
         statement.execute("""
                 CREATE TABLE small_events PARTITIONED BY (day, region, kind) AS SELECT * FROM events WHERE id % 13 = 0;
                 DROP TABLE events;
                 ALTER TABLE small_events RENAME TO events""");
-        List<String> queries = WarmUp.readQueries();
+
         for (int round = 0; round < SMALL_QUERY_ROUND_COUNT; round++) {
-            statement.execute(WarmUp.getRoundSettings(round));
-            for (String sql : queries) {
+            statement.execute(SampleStatements.getRoundSettings(round));
+            for (String sql : SampleStatements.QUERIES) {
+                statement.execute(sql);
+            }
+            for (int index = 0; index < SMALL_QUERIES_PER_ROUND; index++) {
+                SampleStatements.executeSmallQuery(statement.getConnection(), round * SMALL_QUERIES_PER_ROUND + index);
+            }
+        }
+    }
+
+    private static void runLargeQueries(Statement statement) throws SQLException {
+        for (String sql : SampleStatements.LARGE_INSERTS) {
+            statement.execute(sql);
+        }
+        for (int round = 0; round < LARGE_QUERY_ROUND_COUNT; round++) {
+            statement.execute(SampleStatements.getRoundSettings(round));
+            for (String sql : SampleStatements.LARGE_QUERIES) {
                 statement.execute(sql);
             }
         }
@@ -126,7 +149,7 @@ public final class TrainingRun {
             logStep(2, "loading and querying sample data");
             DemoCommand.runSamples(connection, new PrintWriter(Writer.nullWriter()));
             for (int round = 0; round < ROUND_COUNT; round++) {
-                for (String sql : WarmUp.readStatements()) {
+                for (String sql : SampleStatements.STATEMENTS) {
                     statement.execute(sql);
                 }
                 for (SampleStep step : SampleStep.readSteps(TrainingRun.class, "training.sql")) {
@@ -135,6 +158,7 @@ public final class TrainingRun {
             }
             logStep(3, "running small queries");
             runSmallQueries(statement);
+            runLargeQueries(statement);
             connection.getMetaData().getColumns(null, null, "shipments", null).close();
             connection.getMetaData().getTables(null, null, null, null).close();
         }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import javax.management.JMException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +50,11 @@ public final class CompilerPriority {
                     Thread.sleep(POLL_INTERVAL);
                 }
                 Thread.sleep(C1_LOWERING_DELAY);
+                // A thread that waited for C1 would get its low priority.
+                BlockingCompilation.disableBlocking();
                 lowerThreads("C1 Compiler");
+            } catch (JMException e) {
+                LOG.warn("Cannot clear the compiler directive, so C1 keeps its priority", e);
             } catch (InterruptedException _) {
                 // The worker is stopping.
             }

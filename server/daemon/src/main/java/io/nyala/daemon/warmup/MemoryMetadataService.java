@@ -14,14 +14,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The metadata of the warm-up's private tables, which no other node sees and nothing stores. */
 final class MemoryMetadataService implements MetadataService {
     private static final int FIRST_ID = 100_000;
 
     private final AtomicInteger lastId = new AtomicInteger(FIRST_ID);
-    private volatile MetadataState state =
-            MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", null));
+    private volatile MetadataState state;
+
+    /** @param scramVerifier that of the role admin, or null if it needs no login */
+    MemoryMetadataService(@Nullable String scramVerifier) {
+        state = MetadataState.INITIAL.withUncommitted(MetadataState.createBootstrapChanges("admin", scramVerifier));
+    }
 
     @Override
     public MetadataSnapshot getSnapshot() {

@@ -1,195 +1,208 @@
 package io.nyala.daemon.warmup;
 
-import io.nyala.common.FileTrees;
 import io.nyala.common.NyalaException;
-import io.nyala.coordinator.Coordinator;
-import io.nyala.daemon.session.LocalSession;
-import io.nyala.execution.ExecutionConfig;
-import io.nyala.execution.ExecutionEngine;
-import io.nyala.execution.scan.FileTableAccess;
-import io.nyala.execution.spill.DiskLimit;
-import io.nyala.health.FixedMembership;
-import io.nyala.health.WorkerInfo;
-import io.nyala.rpc.NodeIdentity;
-import io.nyala.rpc.config.TransportConfig;
-import io.nyala.rpc.netty.NettyTransport;
-import io.nyala.storage.LocalFileStore;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs common statements on two private workers inside this process, with small tables of their own, so that the first
- * real queries do not pay for class initialisation, call site linkage and interpreted kernels. It needs no other node, and leaves nothing in
- * the cluster's metadata, history or metrics. See journal/cold-start.md.
+ * Runs SampleStatements on a PrivateCluster, so that the first real queries do not pay for class initialization, call site
+ * linkage and interpreted code. It needs no other node, and leaves nothing in the cluster's metadata, history or metrics.
+ * See journal/cold-start.md.
  */
 public final class WarmUp implements AutoCloseable {
+    /** What the real worker does. Called by one thread. */
+    public interface Activity {
+        /** Whether the worker has other work now, or had some since the previous call. */
+        boolean isBusy();
+
+        /** Whether it has scanned enough rows to compile the kernels, with the profiles of real data. */
+        boolean hasRunFragments();
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    private static final ExecutionConfig EXECUTION_CONFIG = new ExecutionConfig(2, 32 << 20, 32 << 20);
-
-    private static final Pattern QUERY_PATTERN = Pattern.compile("\\A(--.*\n)*(SELECT|WITH) ");
-
     private static final Duration FIRST_ROUND_TIMEOUT = Duration.ofSeconds(30);
 
-    private static final int MAX_IGNORED_START_COUNT = 10;
+    /** Queries that arrive at shorter intervals keep the warm-up paused. */
+    private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(200);
+
+    /** A worker that is too busy to finish the rounds in this time has compiled its code for real queries. */
+    private static final Duration MAX_DURATION = Duration.ofMinutes(10);
 
     /** The earlier rounds are short, so that the planner is compiled before the worker joins. */
     static final int FIRST_LARGE_ROUND_INDEX = 8;
 
+    /** The default rounds then call a method that runs once per query often enough for C2. */
+    static final int SMALL_QUERIES_PER_ROUND = 500;
+
     private final CountDownLatch firstRoundEnded = new CountDownLatch(1);
-    private final Path directory;
-    private final List<NettyTransport> transports = new ArrayList<>();
-    private final List<ExecutionEngine> engines = new ArrayList<>();
-    private final List<LocalSession> sessions = new ArrayList<>();
+    private final long startNanos = System.nanoTime();
+    private final int roundCount;
+    private final Activity activity;
+    private final Thread thread;
+    private volatile boolean isBeforeJoin = true;
+    private volatile boolean isClosed;
+
+    /** Confined to thread. Excludes the queries of runSmallQueriesUntilJoin. */
     private int statementCount;
 
-    WarmUp(Path directory) {
-        this.directory = directory;
-    }
-
-    /** Returns the statements that create the tables, query them, and change them. */
-    public static List<String> readStatements() throws IOException {
-        return List.of(readResource("warm-up.sql").split(";\n", 0));
-    }
-
-    /** Returns the statements that set a session up for a round. Small tables alone would get cached results, and no exchange. */
-    public static String getRoundSettings(int roundIndex) {
-        return switch (roundIndex % 4) {
-            case 0 -> "RESET ALL";
-            case 2 -> "RESET ALL; SET query_cache = off";
-            default ->
-                "SET query_cache = off; SET node_opening_micros = 0;"
-                        + " SET disabled_optimizer_rules = 'check_benefits,gather_small_inputs'";
-        };
-    }
-
-    private static String readResource(String name) throws IOException {
-        try (InputStream input = Objects.requireNonNull(WarmUp.class.getResourceAsStream(name))) {
-            return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-        }
-    }
-
-    /** Returns the statements of readStatements that only read. */
-    public static List<String> readQueries() throws IOException {
-        return readStatements().stream().filter(QUERY_PATTERN.asPredicate()).toList();
+    private WarmUp(Path directory, int roundCount, @Nullable SSLContext tlsContext, Activity activity) {
+        this.roundCount = roundCount;
+        this.activity = activity;
+        thread = Thread.ofPlatform().daemon().name("warm-up").unstarted(() -> runCluster(directory, tlsContext));
     }
 
     /**
      * Returns after the first round, which links the code, and at the latest when all rounds are done or timeout has
-     * passed. The remaining rounds then run in the background until the worker has real work or the result is closed.
+     * passed. The remaining rounds then run whenever the worker is idle, until the result is closed.
      * Uses and then deletes directory. A failure, such as a full disk, is logged: a cold worker is still a worker.
      */
-    public static AutoCloseable startRounds(Path directory, int roundCount, Duration timeout, BooleanSupplier hasWork)
+    public static WarmUp startRounds(
+            Path directory, int roundCount, Duration timeout, @Nullable SSLContext tlsContext, Activity activity)
             throws InterruptedException {
-        long startNanos = System.nanoTime();
-        WarmUp warmUp = new WarmUp(directory);
-        AtomicBoolean isClosed = new AtomicBoolean();
-        Thread thread = Thread.ofPlatform()
-                .daemon()
-                .name("warm-up")
-                .start(() -> warmUp.runAndClose(roundCount, () -> isClosed.get() || hasWork.getAsBoolean()));
-        if (warmUp.firstRoundEnded.await(FIRST_ROUND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-            thread.join(timeout.minusNanos(System.nanoTime() - startNanos));
+        WarmUp warmUp = new WarmUp(directory, roundCount, tlsContext, activity);
+        warmUp.thread.start();
+        try {
+            if (warmUp.firstRoundEnded.await(FIRST_ROUND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+                warmUp.thread.join(timeout.minusNanos(System.nanoTime() - warmUp.startNanos));
+            }
+        } finally {
+            warmUp.isBeforeJoin = false;
         }
-        return () -> {
-            isClosed.set(true);
-            thread.join(FIRST_ROUND_TIMEOUT);
-        };
+        return warmUp;
     }
 
-    /** A few queries, such as a readiness check, must not end the warm-up, since they compile almost nothing. */
-    public static boolean hasSteadyWork(Coordinator coordinator) {
-        return coordinator.getQueryRunner().getReceivedStartCount() > MAX_IGNORED_START_COUNT
-                || coordinator.getQueryHistory().getRunningQueryCount() > 1;
+    @Override
+    public void close() throws InterruptedException {
+        isClosed = true;
+        LockSupport.unpark(thread);
+        thread.join(FIRST_ROUND_TIMEOUT);
     }
 
-    private void runAndClose(int roundCount, BooleanSupplier isStopped) {
-        long startNanos = System.nanoTime();
-        try (WarmUp warmUp = this) {
-            warmUp.runStatements(roundCount, isStopped);
+    /** Call after close. */
+    int getStatementCount() {
+        return statementCount;
+    }
+
+    private void runCluster(Path directory, @Nullable SSLContext tlsContext) {
+        try (PrivateCluster cluster = new PrivateCluster(directory)) {
+            runSessions(cluster.startWorkers(tlsContext));
             LOG.info(
                     "Warmed up with {} statements in {} ms",
                     statementCount,
                     (System.nanoTime() - startNanos) / 1_000_000);
-        } catch (IOException | UncheckedIOException | NyalaException e) {
+        } catch (IOException
+                | SQLException
+                | InterruptedException
+                | ExecutionException
+                | UncheckedIOException
+                | NyalaException e) {
             LOG.warn("The warm-up failed, so the first queries will be slower", e);
         } finally {
             firstRoundEnded.countDown();
         }
     }
 
-    @Override
-    public void close() {
-        sessions.forEach(LocalSession::close);
-        engines.forEach(ExecutionEngine::close);
-        transports.forEach(NettyTransport::close);
-        FileTrees.deleteTree(directory);
+    private void runSessions(List<Connection> connections)
+            throws SQLException, InterruptedException, ExecutionException {
+        executeStatements(connections, SampleStatements.SETUP_STATEMENTS);
+        int spareCount = roundCount == 1
+                ? 0
+                : Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 0, connections.size() - 2);
+        List<Connection> roundSessions = connections.subList(0, connections.size() - spareCount);
+        try (ExecutorService executor = Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("warm-up-", 1).factory())) {
+            List<Future<Integer>> spareSessions = connections.stream()
+                    .skip(roundSessions.size())
+                    .map(connection -> executor.submit(() -> runSmallQueriesUntilJoin(connection)))
+                    .toList();
+            try {
+                executeStatements(roundSessions, SampleStatements.FIRST_ROUND_STATEMENTS);
+                firstRoundEnded.countDown();
+                runQueryRounds(roundSessions);
+            } finally {
+                isBeforeJoin = false;
+            }
+            for (Future<Integer> session : spareSessions) {
+                session.get();
+            }
+        }
+        runSmallQueryRounds(connections);
+    }
+
+    /** Uses a processor that would be idle until the worker joins. Returns the number of queries. */
+    private int runSmallQueriesUntilJoin(Connection connection) throws SQLException {
+        SampleStatements.executeStatement(connection, "SET query_cache = off");
+        int queryCount = 0;
+        while (isBeforeJoin) {
+            SampleStatements.executeSmallQuery(connection, queryCount++);
+        }
+        return queryCount;
+    }
+
+    private void runQueryRounds(List<Connection> connections) throws SQLException {
+        for (int roundIndex = 1;
+                roundIndex < roundCount && !activity.hasRunFragments() && waitUntilIdle();
+                roundIndex++) {
+            applySettings(connections, roundIndex);
+            if (roundIndex == FIRST_LARGE_ROUND_INDEX) {
+                executeStatements(connections, SampleStatements.LARGE_INSERTS);
+            }
+            executeStatements(connections, SampleStatements.QUERIES);
+            if (roundIndex >= FIRST_LARGE_ROUND_INDEX) {
+                executeStatements(connections, SampleStatements.LARGE_QUERIES);
+            }
+        }
+    }
+
+    private void runSmallQueryRounds(List<Connection> connections) throws SQLException {
+        for (int roundIndex = 1; roundIndex < roundCount && waitUntilIdle(); roundIndex++) {
+            applySettings(connections, roundIndex);
+            for (int index = 0; index < SMALL_QUERIES_PER_ROUND && waitUntilIdle(); index++) {
+                SampleStatements.executeSmallQuery(
+                        connections.get(statementCount % connections.size()), statementCount++);
+            }
+        }
+    }
+
+    private static void applySettings(List<Connection> connections, int roundIndex) throws SQLException {
+        for (Connection connection : connections) {
+            SampleStatements.executeStatement(connection, SampleStatements.getRoundSettings(roundIndex));
+        }
     }
 
     /** The workers take turns as coordinator, so that each has files which the other must read through it. */
-    int runStatements(int roundCount, BooleanSupplier isStopped) throws IOException {
-        FileTrees.deleteTree(directory);
-        startWorkers();
-        executeStatements(readStatements(), isStopped);
-        firstRoundEnded.countDown();
-        List<String> queries = readQueries();
-        for (int roundIndex = 1; roundIndex < roundCount && !isStopped.getAsBoolean(); roundIndex++) {
-            for (LocalSession session : sessions) {
-                session.executeStatement(getRoundSettings(roundIndex));
-            }
-            if (roundIndex == FIRST_LARGE_ROUND_INDEX) {
-                executeStatements(List.of(readResource("more-rows.sql")), isStopped);
-            }
-            executeStatements(queries, isStopped);
-        }
-        return statementCount;
-    }
-
-    private void executeStatements(List<String> statements, BooleanSupplier isStopped) {
-        for (int index = 0; index < statements.size() && !isStopped.getAsBoolean(); index++) {
-            sessions.get(statementCount++ % sessions.size()).executeStatement(statements.get(index));
+    private void executeStatements(List<Connection> connections, List<String> statements) throws SQLException {
+        for (int index = 0; index < statements.size() && waitUntilIdle(); index++) {
+            SampleStatements.executeStatement(
+                    connections.get(statementCount++ % connections.size()), statements.get(index));
         }
     }
 
-    private void startWorkers() throws IOException {
-        List<WorkerInfo> workers = new ArrayList<>();
-        for (String name : List.of("warm-up-1", "warm-up-2")) {
-            transports.add(NettyTransport.start(TransportConfig.forLoopback(name)));
-            NodeIdentity identity = transports.getLast().getLocalIdentity();
-            workers.add(WorkerInfo.createAlive(
-                    name, identity.incarnation(), transports.getLast().getLocalAddress(), name));
+    /** Returns false if the warm-up must end. */
+    private boolean waitUntilIdle() {
+        while (!isClosed && System.nanoTime() - startNanos < MAX_DURATION.toNanos()) {
+            // The worker waits for the first round, which therefore must not wait for the worker.
+            if (firstRoundEnded.getCount() > 0 || !activity.isBusy()) {
+                return true;
+            }
+            LockSupport.parkNanos(BUSY_POLL_INTERVAL.toNanos());
         }
-        MemoryMetadataService metadata = new MemoryMetadataService();
-        for (int index = 0; index < workers.size(); index++) {
-            WorkerInfo worker = workers.get(index);
-            LocalFileStore store = new LocalFileStore(directory.resolve("files"), worker.name());
-            engines.add(new ExecutionEngine(EXECUTION_CONFIG, new FileTableAccess(store)));
-            Coordinator coordinator = new Coordinator(
-                    transports.get(index),
-                    new FixedMembership(
-                            workers.stream().collect(Collectors.toMap(WorkerInfo::name, info -> info)), worker.name()),
-                    metadata,
-                    store,
-                    engines.getLast(),
-                    EXECUTION_CONFIG,
-                    directory.resolve(worker.name()),
-                    DiskLimit.ofBytes(Long.MAX_VALUE),
-                    null);
-            sessions.add(new LocalSession(coordinator, "admin"));
-        }
+        return false;
     }
 }

@@ -87,7 +87,7 @@ class PartitionListingTest {
         List<NewFile> files = LongStream.range(0, partitionCount)
                 .mapToObj(device -> new NewFile(device, 1000, 1, 0, List.of("a"), mapping, List.of(device)))
                 .toList();
-        MemoryMetadataService metadata = new MemoryMetadataService();
+        MemoryMetadataService metadata = new MemoryMetadataService(null);
         metadata.commitChanges(
                 List.of(
                         new Change.CreateTable(TABLE_ID, 2200, "readings", 10, columns, List.of(1)),
