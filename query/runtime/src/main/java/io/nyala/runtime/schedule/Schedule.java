@@ -23,6 +23,7 @@ public record Schedule(
         Map<Integer, List<ReplicatedFile>> replicatedFiles,
         Set<Integer> replaceableFragmentIds,
         Map<Integer, RouteTable> routeTables) {
+    /** @param workerNames in the order of preference; empty for an external file */
     public record ReplicatedFile(ScanFile file, List<String> workerNames) {}
 
     /** The messages of one participant, and the set-up of its fragments. */
@@ -51,6 +52,6 @@ public record Schedule(
                         .anyMatch(participant -> participant.worker.name().equals(workerName))
                 || replicatedFiles.values().stream()
                         .flatMap(List::stream)
-                        .anyMatch(file -> file.workerNames().getFirst().equals(workerName));
+                        .anyMatch(file -> file.workerNames().indexOf(workerName) == 0);
     }
 }
