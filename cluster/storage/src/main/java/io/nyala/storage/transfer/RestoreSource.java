@@ -16,6 +16,7 @@ import io.nyala.storage.local.LocalReplicas;
 import io.nyala.storage.proto.Acknowledgement;
 import io.nyala.storage.proto.RestoreSourceResponse;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,6 +65,10 @@ public final class RestoreSource {
 
     public static void saveSource(Path catalogDataDirectory, BackupDirectory source) throws IOException {
         PathFile.writePath(catalogDataDirectory.resolve(FILE_NAME), source.root());
+    }
+
+    public static boolean hasSource(Path catalogDataDirectory) {
+        return Files.exists(catalogDataDirectory.resolve(FILE_NAME));
     }
 
     /** Makes a catalog replica answer with the path that saveSource stored, if any. */

@@ -8,6 +8,7 @@ import io.nyala.daemon.config.DaemonSetting;
 import io.nyala.daemon.config.NetworkConfig;
 import io.nyala.daemon.config.NodeRole;
 import io.nyala.rpc.config.TlsConfig;
+import io.nyala.storage.transfer.RestoreSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -179,11 +180,11 @@ public final class ClusterDirectory {
         values.put(DaemonSetting.WARM_UP_ROUNDS, 1);
         values.put(DaemonSetting.BOOTSTRAP, !spec.bootstrapped());
         if (!spec.bootstrapped()) {
+            // A restore serves with its first worker, as it does in a deployment.
+            boolean isRestored = RestoreSource.hasSource(getDataDirectory(node));
             values.put(
                     DaemonSetting.BOOTSTRAP_WORKERS,
-                    spec.nodes().stream()
-                            .filter(other -> other.role() == NodeRole.WORKER)
-                            .count());
+                    isRestored ? 1 : spec.getNodes(NodeRole.WORKER).size());
         }
         values.put(DaemonSetting.ADMIN_PASSWORD_FILE, getAdminPasswordFile());
         Map<String, Object> lines = new LinkedHashMap<>();
