@@ -169,6 +169,7 @@ One file per design decision: the problem, every option with its figures, and wh
 ## The JVM
 
 - [Cold start and idle cost](cold-start.md)
+- [The first minute after a restart](restart-ramp.md)
 - [Collector and JVM options of a one-core worker](jvm-options.md)
 - [Inlining limits of the optimizing compiler](inlining-limits.md)
 

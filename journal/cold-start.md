@@ -94,3 +94,5 @@ The first 20 s of a slice of three workers at scale 10 and 70 queries/s, after a
 
 **With one round, as in a local cluster, one pair of runs showed no gain:** 427 against 439 ms. So the regression of `baseline` is neither explained nor shown to be fixed. A worker that gets queries at once, as in a rolling restart, also stops before the large rounds.
 C2 still takes 30 to 54% of the processor in those 20 s.
+
+[The first minute after a restart](restart-ramp.md) continues this entry.
