@@ -44,6 +44,42 @@ A statement holds its own plan and late reports, and ended ones go to two ring b
 With those four locks gone, 99.8% of the lookups' lock wait was in `AdmissionController`: 131 s in 4 s, on six processors. It completed futures under its monitor, so the woken thread preempted the holder,
 and then took the monitor twice to scan all waiters. It now wakes threads outside the monitor, skips waiters that are like their predecessor, and leaves timeouts to the periodic poll.
 
+That was not enough for 204 sessions, which reached 0.48. The guess was a convoy: parked threads leave a monitor one at a time, each after the wake-up of an idle virtual processor.
+A thread that finds the lock taken now leaves its change in a queue for the holder. A request spins until it has been applied, and parks only if the holder has been preempted. The run queue's lock spins first too.
+
+## The fence
+
+A worker that is its own witness ends a round at once, so each query had its own round on the one control loop. That took 36 µs on six processors, and would saturate near 27,000 queries a second; the large worker stopped at 24,500 with a third of its processors idle.
+All requests that have arrived now share a round. The loop still wakes each session, which took about a quarter of its time.
+
+## Figures
+
+Statements a second on a virtual machine with 32 processors, with the AOT cache and every answer checked. **Each is one run**, of 6 s for `bin/benchmark large-worker` and of 12 s for pgbench, which sent the same lookups and dashboards.
+Other work landed between the commits, including a cache of plan templates before `80d1cdae`, so compare the ratios and not the rates.
+
+| Commit; client | Workload | One worker on 24 | Its busy processors | Six on 4 each | Ratio |
+|---|---|--:|--:|--:|--:|
+| `a268d96c`; pgbench | Lookups | 5,791 | | 19,212 | 0.30 |
+| | Dashboards | 2,848 | | 6,643 | 0.43 |
+| Before the combining lock and the shared rounds; the benchmark | Lookups | 24,506 | 16.5 | 26,813 | 0.91 |
+| | with 200 roles | 14,344 | 10.8 | 29,907 | **0.48** |
+| | prepared | 24,326 | 16.5 | 31,454 | **0.77** |
+| | Dashboards | 11,890 | 21.3 | 9,237 | 1.29 |
+| | with 200 roles | 11,204 | 20.5 | 11,136 | 1.01 |
+| | prepared | 12,586 | 21.3 | 11,193 | 1.12 |
+| | `COPY` of 100,000 rows | 265 | 17.4 | 250 | 1.06 |
+| `80d1cdae`; pgbench | Lookups | 34,614 | | 27,563 | 1.26 |
+| | Dashboards | 17,048 | | 17,095 | 1.00 |
+| `80d1cdae`; the benchmark | Lookups with 200 roles | 25,898 | 19.5 | Not comparable | |
+
+The small workers' first two workloads in the benchmark were probably still warming up, which flatters 0.91 and 1.29. The host withheld about 5% of the processor time during the last pgbench run.
+The benchmark's comparison at `80d1cdae` reached its timeout before the large worker's first result, while the host withheld a fifth; the small workers had 19,326 with 200 roles and 21,908 prepared.
+So the ratios of those two workloads **have not been measured since the last two changes**. The changes were not timed one by one, and the profiles are from six and seven processors.
+
+**Left.** `Definitions.findRole` scans all roles by name for each query, 1.3% of a lookup at 200 roles. `TokenBucket` and `AttemptRuntime.retainCollector` have short worker-wide monitors, with 0.15% of the lock wait.
+The partition count of aggregations and windows, the four steps of `SortedMerge`, `ShuffleSizing`, the exchange's windows and the spool's threads are still constants, and the planner assumes equal workers.
+A heap above 31 GiB has started with its AOT cache, but its pauses have not been measured under load.
+
 ## The heap
 
 The JVM reads the cgroup's limit, so `bin/nyala` asks it for the memory, which takes about 50 ms. Above 31 GiB references are not compressed, which needs a second AOT cache.
