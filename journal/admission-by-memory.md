@@ -43,7 +43,9 @@ Three rules lowered the throughput once a queue had formed. All are gone:
 
 Workers order waiters by their owner's permits, and then by the coordinator's wall clock at the start of the wait. A wrong clock changes only that order. Idle workers agree on it, so there is no deadlock.
 The room lasts for 5 s plus the time already waited. It thus doubles with each round, and an hour-long query on one worker does not idle the others.
-Both new message fields can be ignored, so they need no feature level. A coordinator of 0.6 still holds permits while it waits; it sends no time, and so precedes all deferred permits. A worker of 0.6 forgets the position.
+A coordinator of 0.6 holds permits while it waits; it sends no time, and so precedes all deferred permits. A worker of 0.6 forgets the position.
+Both new message fields can be ignored, so at first they had no feature level. A new coordinator's queries then starved. With two workers of each release and 32 sessions of large queries for 60 s, the old coordinators
+answered 286 queries, each within 14 s, and the new ones 44, of which one waited until the load ended. Below `Feature.DEFERRED_PERMITS` all coordinators therefore acquire in the order of 0.6. The same load then gave 132 and 107 answers, within 20 and 22 s. Each is one run on two cores of a busy machine, so the totals do not compare.
 
 In `PermitSimulationTest`, a query that needs 12 workers with a standing queue each now starts within five query durations; before, it did not. Twenty queries that wait for one worker hold nothing on the others.
 

@@ -34,6 +34,7 @@ A choice resumes at most two owners, since one light query can throttle all of t
 Grants of megabytes per query or thread would have made every threshold inexact by their sum, and need a protocol to take them back. Instead the pool's three counts are atomic, and a change holds only its query's monitor.
 The pool's monitor is taken while revocations are due or running, for an eviction, and for the grants of working sets. Limits are as exact as before. A first version checked the overdraft of a quarter and then added to it;
 a test with eight threads exceeded it at once, so the addition is now the check.
+A review found a second race: an eviction subtracted the bytes of already evicted queries from the pool's count while they were releasing them, and so failed a further query. It now adds up the other queries.
 
 The threads of one large query would still meet at its monitor every 32 KiB. A reservation's granule therefore grows to 1/256 of its size, which undercounts by less than 0.4%.
 

@@ -43,7 +43,9 @@ public enum Feature {
     /** Queries refuse an external table that a refresh has marked as restricted by its catalog. */
     SOURCE_RESTRICTIONS(8),
     /** An import's listing names the files _SUCCESS, which tell Spark's plain output from a Delta Lake table. */
-    SUCCESS_MARKER_LISTINGS(8);
+    SUCCESS_MARKER_LISTINGS(8),
+    /** A query holds no memory permit while it waits for another one. */
+    DEFERRED_PERMITS(8);
 
     private final int level;
 

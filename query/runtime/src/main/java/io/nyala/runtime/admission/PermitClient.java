@@ -2,6 +2,7 @@ package io.nyala.runtime.admission;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.format.Feature;
 import io.nyala.rpc.Connection;
 import io.nyala.rpc.Lane;
 import io.nyala.rpc.RpcTransport;
@@ -23,6 +24,9 @@ import java.util.concurrent.TimeUnit;
  * Acquires the permits of one query on its workers: all of them or none. After a refusal it defers the others, waits for
  * the worker that refused, and then asks all again in parallel. PermitQueue keeps it from starving. A worker that does not
  * answer is skipped, and left to the attempt's failure handling. Thread-safe.
+ *
+ * <p>Below Feature.DEFERRED_PERMITS it keeps the permits of the workers with smaller names while it waits. Coordinators of
+ * release 0.6 do so, and would take every free permit before a query that needs all at once.
  */
 public final class PermitClient implements AutoCloseable {
     private static final Duration TIMEOUT = PermitServer.POLL_INTERVAL.multipliedBy(2);
@@ -31,6 +35,7 @@ public final class PermitClient implements AutoCloseable {
 
     private final RpcTransport transport;
     private final ResourceRequest resources;
+    private final boolean defersPermits;
     private final long waitStartMicros;
     private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
     /** The connections on which a permit may be held, queued or deferred. */
@@ -44,13 +49,14 @@ public final class PermitClient implements AutoCloseable {
 
     private volatile boolean holdsPermit;
 
-    public PermitClient(RpcTransport transport, ResourceRequest resources) {
-        this(transport, resources, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+    public PermitClient(RpcTransport transport, ResourceRequest resources, int featureLevel) {
+        this(transport, resources, featureLevel, TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
     }
 
     /** @param waitStartMicros that of PermitRequest, which must be positive. A wrong clock only changes the order of waiters */
-    public PermitClient(RpcTransport transport, ResourceRequest resources, long waitStartMicros) {
-        this.waitStartMicros = waitStartMicros;
+    public PermitClient(RpcTransport transport, ResourceRequest resources, int featureLevel, long waitStartMicros) {
+        defersPermits = Feature.DEFERRED_PERMITS.isEnabledAt(featureLevel);
+        this.waitStartMicros = defersPermits ? waitStartMicros : 0;
         this.transport = transport;
         this.resources = resources;
     }
@@ -85,6 +91,13 @@ public final class PermitClient implements AutoCloseable {
                     answers.stream().map(CompletableFuture::join).toList().indexOf(false);
             if (refusedIndex < 0) {
                 grantFuture.complete(null);
+                return;
+            }
+            if (!defersPermits) {
+                holdsPermit = holdsPermit() || refusedIndex > 0;
+                List<Target> laterTargets = targets.subList(refusedIndex + 1, targets.size());
+                laterTargets.forEach(target -> releasePermit(target, false));
+                awaitTarget(targets.get(refusedIndex), laterTargets);
                 return;
             }
             for (int index = 0; index < targets.size(); index++) {

@@ -175,7 +175,12 @@ final class AdmittedQuery implements AutoCloseable {
 
     private QueryOutcome superviseAttempts(QueryRequest request) {
         boolean isReserved = PermitServer.isReserved(request.resources().getAdmission());
-        try (PermitClient permits = isReserved ? new PermitClient(services.transport(), request.resources()) : null;
+        try (PermitClient permits = isReserved
+                        ? new PermitClient(
+                                services.transport(),
+                                request.resources(),
+                                request.snapshot().getFeatureLevel())
+                        : null;
                 QuerySupervisor supervisor = new QuerySupervisor(services.runtime(), environment, request)) {
             supervisor.setDiscardListener(query::recordDiscardedAttempt);
             Schedule schedule = supervisor.createSchedule();

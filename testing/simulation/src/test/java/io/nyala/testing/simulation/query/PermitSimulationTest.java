@@ -6,6 +6,8 @@ import io.nyala.common.NyalaException;
 import io.nyala.execution.ExecutionStatistics;
 import io.nyala.execution.QueryHandle;
 import io.nyala.health.WorkerInfo;
+import io.nyala.metadata.format.Feature;
+import io.nyala.metadata.format.FeatureLevel;
 import io.nyala.rpc.NodeIdentity;
 import io.nyala.runtime.admission.PermitClient;
 import io.nyala.runtime.admission.PermitServer;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -42,12 +45,43 @@ class PermitSimulationTest {
     private final Map<WorkerInfo, Integer> runningQuarters = new HashMap<>();
     private Simulator simulator;
     private SimulatedNetwork network;
+    private IntSupplier featureLevels = () -> FeatureLevel.SUPPORTED;
     private int startedCount;
     private int finishedCount;
 
     @RepeatedTest(40)
     void everyQueryRunsAndNoWorkerExceedsItsCapacity(RepetitionInfo repetition) {
         startCluster(repetition.getCurrentRepetition());
+        runRandomQueries();
+    }
+
+    /** Queries of both levels wait when the cluster raises its level. */
+    @RepeatedTest(40)
+    void queriesOfBothFeatureLevelsRun(RepetitionInfo repetition) {
+        startCluster(repetition.getCurrentRepetition());
+        featureLevels = () ->
+                Feature.DEFERRED_PERMITS.getLevel() - simulator.getRandom().nextInt(2);
+        runRandomQueries();
+    }
+
+    /** Below that level, the client sends the messages of release 0.6. */
+    @Test
+    void wideQueryIsNotOvertakenDuringAnUpgrade() {
+        startCluster(1);
+        featureLevels = () -> Feature.DEFERRED_PERMITS.getLevel() - 1;
+        Duration maxDuration = Duration.ofSeconds(1);
+        for (int clientIndex = 0; clientIndex < 6; clientIndex++) {
+            servers.keySet().forEach(worker -> repeatQueries(worker, maxDuration));
+        }
+        simulator.runFor(maxDuration);
+        CompletableFuture<Void> grant = createClient(
+                        network.getProcess("worker-1"), createRequest(0, Admission.RESERVED))
+                .acquirePermits(createWideQueryBytes());
+
+        simulator.runUntil("the wide query runs", maxDuration.multipliedBy(2 * WORKER_COUNT), grant::isDone);
+    }
+
+    private void runRandomQueries() {
         for (int index = 0; index < QUERY_COUNT; index++) {
             Map<WorkerInfo, Long> workers = new LinkedHashMap<>();
             for (int count = 1 + simulator.getRandom().nextInt(WORKER_COUNT); count > 0; count--) {
@@ -227,7 +261,10 @@ class PermitSimulationTest {
     /** Queries that begin to wait in the same 10 ms have the same time, as with a coarse clock. */
     private PermitClient createClient(SimulatedTransport coordinator, ResourceRequest resources) {
         return new PermitClient(
-                coordinator, resources, 1 + coordinator.getControlLoop().getNanos() / 10_000_000);
+                coordinator,
+                resources,
+                featureLevels.getAsInt(),
+                1 + coordinator.getControlLoop().getNanos() / 10_000_000);
     }
 
     /** Runs queries of role 0 on worker, one after another, each for up to maxDuration. */
