@@ -97,8 +97,9 @@ public final class TemplatesCommand implements Callable<Integer> {
             cluster.moveCompilerThreads();
             try (Connection connection = BenchmarkCluster.openConnection(urls.getFirst());
                     Statement statement = connection.createStatement()) {
-                List<Path> threads = listQueryThreads(cluster);
                 for (int round = -warmUpRoundCount; round < roundCount; round++) {
+                    // A worker starts its threads when it first needs them.
+                    List<Path> threads = listQueryThreads(cluster);
                     for (Template template : templates) {
                         double millis = measureMillis(template, statement, threads);
                         if (round >= 0) {
