@@ -132,6 +132,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Frozen tables, one-word sums and the partitioner](aggregation-tables.md)
 - [Reusing the arrays of a scan, and what else made operators cheaper](batch-reuse.md)
 - [Filters on bit-packed ids](encoded-filters.md)
+- [SIMD kernels, and bitmap selections in the scan](simd-kernels.md)
 - [Distinct keys as bitmaps](distinct-bitmaps.md)
 - [A top-N of groups without its shuffle](top-groups.md)
 - [Duplicate keys in a join's build side](join-duplicates.md)

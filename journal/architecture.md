@@ -39,7 +39,7 @@ node gets one start message and usually answers with one report (`scheduling.md`
 A worker runs each query for milliseconds, so generated code would never get hot. Filter and sum from memory, in
 million rows/s: a branching loop 235, a branch-free loop 1,330, the Vector API 1,120. Before C2 has compiled them the
 branch-free loop does 245-946 and the Vector API 7-16. The Vector API and ZGC also each disable AOT class linking.
-Kernels are therefore precompiled, branch-free loops.
+Kernels are therefore precompiled, branch-free loops. Since release 0.7, scans [use the Vector API](simd-kernels.md) once it is compiled.
 
 ## Five physical types
 

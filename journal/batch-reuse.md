@@ -68,3 +68,28 @@ Delta decoding with its gather has 10% of the profile, and opening, reading and 
 Another halving would need SIMD for unpacking and selection, which C2 does not generate and [the Vector API](architecture.md#no-generated-code-and-no-vector-api) offers only at the price of a slow start.
 
 Not built: reuse of the arrays of joins, exchanges and bypassed rows; states beside keys; and one partitioning for the exchange and the final aggregate.
+
+## Page buffers
+
+A one-row lookup allocated 691 KB in its scan: 286 KB of windows, 159 KB of selections, 149 KB for the values of the filter's column, and 49 KB for offset indexes.
+A scan that read one text value in 5,000 allocated every page of that column.
+
+| Option | Verdict |
+|---|---|
+| Extend `InputUse` to the bytes of text | Not built. A gather shares them, so every stage that reports `COPIED` would need an audit. A prototype without one had answered wrongly |
+| **A column that only the filter reads has its own pool, and its text pages share one array** | No operator sees those vectors, so no rule is needed |
+| **A text page of which at most an eighth is selected goes to that array too, and the selected values are copied** | A retained batch no longer keeps a whole page reachable |
+| Buffers per thread | Not built again, since a short query may come to run on a session's virtual thread |
+| **Two `ScanBuffers` per processor, for scans of up to eight files** | Each keeps at most 2 MiB. Other scans allocate as before |
+
+One worker, against the parent commit, alternately; the median of seven rounds. [simd-kernels.md](simd-kernels.md) has the method.
+
+| Query | Allocated by the scan, KB | Time of the query threads, after over before |
+|---|---|--:|
+| One shipment by id | 506 to 39 | 0.98 |
+| One customer by id, with a text column | 636 to 48 | 0.82 |
+| `LIKE` on 12 million codes | 336,900 to 175,600 | 0.97 |
+| The codes of one lane in 5,000 | 167,700 to 4,600 | 0.98 |
+
+So the allocation is gone, but the time changed by little more than its noise: decompression has most of it. The collector's part was not measured.
+Text that is an output of a dense selection still takes a new array per page, and `starts` and `lengths` are not pooled.

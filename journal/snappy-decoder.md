@@ -44,3 +44,22 @@ numbers and loses as much on repetitive text, so an even mix is level. It stays,
 text pages to the library would gain on such text, but gained nothing on `l_comment`, and would be a second path.
 
 The gain on whole queries was never isolated, because plan changes landed in the same build.
+
+## Loops for 64-bit numbers
+
+In DuckDB's default files of the freight data, the decoder had 185 of the 678 ms of a profile, although it was twice as fast as the library on numbers. There, 97% of the prices are a literal
+of one or two bytes and a copy of the other bytes. A loop of its own now merges the two into one store, and the existing loop for ascending numbers moved out of the large method.
+
+The least of 150 runs on real pages, in ns per value, on a busy Zen 5 machine. The library's time in each run shows the noise.
+
+| Column | Before: ours, snappy-java | After: ours, snappy-java |
+|---|---|---|
+| Ascending ids | 3.0, 10.6 | 1.2, 10.4 |
+| Weights | 5.8, 11.4 | 5.0, 9.4 |
+| Prices | 6.0, 10.8 | 4.4, 9.9 |
+| Skewed 32-bit ids | 5.3, 5.5 | 4.7, 4.9 |
+| Codes of 13 characters | 22, 33 | 16, 31 |
+
+We had expected random numbers to take half the time, and they take 0.8 to 1.0 of it beside the library. Predicting five bytes of input per value, to shorten the chain of dependent loads, gained nothing clear,
+nor did the loop without branches on 32-bit ids. The first version fell back to the general loop for half of the prices, since that loop often stopped between a literal and its copy.
+[simd-kernels.md](simd-kernels.md) has the effect on whole queries.
