@@ -112,10 +112,12 @@ class RollupEquivalenceTest extends DerivedDataTestBase {
     void everyAggregateIgnoresExcludedRowsOfAnAutomaticRollup() throws SQLException {
         execute("CREATE TABLE readings PARTITIONED BY (part_number) AS " + READINGS);
         List<String> allCalls = createRollupOfAllAggregates();
+        // The writer may divide a partition into two files. With one noise column, 18 files are too small for the
+        // estimated sketches.
         execute("""
-                DROP ROLLUP totals; ALTER TABLE readings ADD COLUMN noise int;
-                INSERT INTO readings (sensor, part_number, is_valid, noise, wide_float, narrow_float, wide_decimal, wide_integer, narrow_integer)
-                    SELECT *, 2, 2, 2, 2, 2 FROM (%s) p""".formatted(PADDING_ROWS));
+                DROP ROLLUP totals; ALTER TABLE readings ADD COLUMN noise int, ADD COLUMN noise_copy int;
+                INSERT INTO readings (sensor, part_number, is_valid, noise, wide_float, narrow_float, wide_decimal, wide_integer, narrow_integer, noise_copy)
+                    SELECT *, 2, 2, 2, 2, 2, noise FROM (%s) p""".formatted(PADDING_ROWS));
         for (List<String> calls : allCalls.stream()
                 .gather(Gatherers.windowFixed(MAX_AUTOMATIC_CALL_COUNT))
                 .toList()) {
