@@ -92,6 +92,16 @@ class ShapePlannerTest {
         assertThat(findShape(sql)).isNull();
     }
 
+    @Test
+    void cteWithTwoReferencesHasNoShape() {
+        String cte = "WITH large AS (SELECT id FROM depots WHERE capacity > 3) ";
+
+        assertThat(findShape(cte + "SELECT * FROM large x JOIN large y ON x.id = y.id"))
+                .isNull();
+        assertThat(findShape(cte + "SELECT * FROM large x JOIN depots y ON x.id = y.id"))
+                .isNotNull();
+    }
+
     private PlannedQuery checkBinding(String firstSql, String sql) {
         assertThat(findShape(sql).getRoot()).isEqualTo(findShape(firstSql).getRoot());
         PlannedQuery query =

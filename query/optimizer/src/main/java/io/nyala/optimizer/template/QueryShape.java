@@ -18,7 +18,10 @@ import io.nyala.plan.PlanTraversal;
 import io.nyala.vector.type.DataType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,11 +108,16 @@ public final class QueryShape {
                 || node instanceof PlanNode.Limit) {
             node = ((PlanNode.Unary) node).input();
         }
+        // The references of a CTE share one node object. Inserting slots would copy it, and hide it from
+        // SeparateRepeatedPlans.
+        Set<PlanNode> visitedNodes = Collections.newSetFromMap(new IdentityHashMap<>());
         return !PlanTraversal.containsNode(
-                node,
-                input -> !hasCondition(input)
-                        && !(input instanceof PlanNode.Project project
-                                && project.expressions().stream().allMatch(Column.class::isInstance)));
+                node, input -> !visitedNodes.add(input) || !(hasCondition(input) || isColumnProjection(input)));
+    }
+
+    private static boolean isColumnProjection(PlanNode node) {
+        return node instanceof PlanNode.Project project
+                && project.expressions().stream().allMatch(Column.class::isInstance);
     }
 
     private static boolean hasCondition(PlanNode node) {

@@ -49,6 +49,8 @@ class PlanTemplateTest extends CacheTestBase {
             "SELECT count(*) FROM facts f LEFT JOIN (SELECT 2 AS two FROM kinds) k ON part = two WHERE part >= $a AND part <= $b",
             "SELECT sum(id) FROM facts JOIN kinds USING (kind) WHERE part > $a AND part > 1 + 1",
             "SELECT sum(id / (part - 3)) FROM facts JOIN kinds USING (kind) WHERE part = $a",
+            "WITH t AS (SELECT id, kind FROM facts WHERE part = $a)"
+                    + " SELECT count(*) FROM t x JOIN t y ON x.id = y.id + 6 WHERE x.id > $i AND y.kind < $b",
             "SELECT min(id), max(id), count(*) FROM facts WHERE part <= $a",
             "SELECT id FROM facts WHERE part >= $a ORDER BY id DESC LIMIT 3");
 
@@ -135,6 +137,16 @@ class PlanTemplateTest extends CacheTestBase {
                     .isEqualTo("[[owner %d]]", tickCount);
         }
         assertThat(readReuseCount()).isGreaterThanOrEqualTo(formerCount + 8);
+    }
+
+    @Test
+    void referencesOfAVolatileCteReadTheSameRows() throws SQLException {
+        for (int partCount = 1; partCount <= 3; partCount++) {
+            String sql = """
+                    WITH sample AS (SELECT id FROM facts WHERE part < %d AND random() < 0.5)
+                    SELECT count(*) FROM sample x FULL JOIN sample y ON x.id = y.id WHERE x.id IS NULL OR y.id IS NULL""".formatted(partCount);
+            assertThat(execute(sql)).isEqualTo("[[0]]");
+        }
     }
 
     /** Literals from few values are often equal, which lets the optimizer merge conditions. */
