@@ -57,6 +57,10 @@ decided the form, and each is in a test:
 
 The check of the fifth row is also a backstop for future rules, but it cannot see one that derives a different value and keeps the original.
 
+**One case was missed, and gave wrong rows.** The analyzer's plan is a graph: the references of a CTE share one node. Inserting the slots copied that node with its column ids, so a condition
+on one reference restricted both. It struck at the first execution, before any reuse. The audit had covered what rules do with values, and no statement of `PlanTemplateTest` had a CTE;
+a review and `ParquetTreeTest` found it. A plan with a repeated node now has no shape.
+
 ## The cache
 
 The key is the analyzer's plan with slots, the login role, the time zone, the rollups, the columns with hidden statistics, and the optimizer's settings. Analysis still runs for
