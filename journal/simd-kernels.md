@@ -9,6 +9,14 @@ A ratio is the median of the rounds, with its quartiles. `bin/benchmark freight 
 
 ## Result
 
+With these changes, the dense aggregates and the packed joins, against release 0.6. **The aim of 0.45, or 0.55 with AVX2 or on DuckDB's files, was missed.**
+
+| | Mean query, ms | Ratio |
+|---|---|---|
+| AVX-512 | 386 to 237 | 0.62 (0.59 to 0.63) |
+| Both limited to AVX2 | 392 to 288 | 0.71 (0.70 to 0.76) |
+| DuckDB's files | 634 to 439 | 0.71 (0.67 to 0.73) |
+
 Each change against its parent, in seven or nine rounds.
 
 | Change | Mean query |
