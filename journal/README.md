@@ -138,6 +138,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Duplicate keys in a join's build side](join-duplicates.md)
 - [Aggregate states at the key's code](dense-aggregation.md)
 - [Joins on unique dense keys](packed-joins.md)
+- [An independent test of the fast paths of 0.7](fast-path-review.md)
 - [Joins on inequalities and disjunctions](range-joins.md)
 - [Encoding a large result](result-encoding.md)
 - [Frequent keys of a shuffled join](frequent-keys.md)
