@@ -94,6 +94,22 @@ in turn, after a first round with 3% less). The freight mix was not run with and
 
 `PlanTemplateTest` fails if `hasFileDependence` always returns false, and if the checks of the form and of copied literals are removed.
 
+## Independent review
+
+**One wrong result, and not from a reuse.** The references of a CTE share one node object, and `SeparateRepeatedPlans` recognizes them by identity. Inserting the slots copied that node, with
+equal column ids. From the first execution on, a volatile CTE ran twice, and a condition on one reference filtered the other. Such a plan now has no shape. Keeping the identity through
+both rewrites would also work, but needs an argument for slots in shared plans. **Any rewrite before `SeparateRepeatedPlans` must keep node identity.**
+
+Reading found it. The rules that match a `Literal` or ask the pruner were listed, and those that a shape can reach showed no other unrecorded dependence. Rows and SQLSTATEs were then compared with and without
+`reuse_templates` on three workers, with tables of some hundred rows:
+
+| Statements | Between them | Compared | Differences |
+|---|---|--:|--:|
+| Random joins, 14 columns of numbers, text and times, with casts, lists, equal, NULL and out-of-range literals. Half with `check_benefits` disabled | Writes, `VACUUM`, rollups, indexes, views, time zones | 14,202 before the fix, 3,726 after | 0 |
+| 26 fixed shapes, with views, SQL functions, `AS OF`, parameters, `UPDATE`, `DELETE` and `INSERT` | A transaction, a temporary table, `SET ROLE`, a policy, `REVOKE` | 1,596 after the fix | 0 |
+
+The cache reported about 5,000 reuses. Only 45 shapes before the fix could have a CTE, and they missed the bug. Not compared: external tables, proposed rollups, and mutations of the logic tests.
+
 ## What is left
 
 1. **Skip parsing and analysis**, 28% of a dashboard's planning and 37% of a lookup's. Key a second cache on the tokens without literals, the roles, the search path and the versions of
