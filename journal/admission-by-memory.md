@@ -84,3 +84,15 @@ The removed bound came from [collector pauses](admission.md#the-cause-of-each-sl
 4. **Move the unstarted files of a scan that feeds a shuffle.** Backup scans cannot help heavy queries, whose output exceeds the credit window, and still spend the budget on them. `ScanTracker`'s deadlines and probes can drive both.
 5. Then delete the tail factor and the slow half of `LatenessDetector`. Only second attempts still use them.
 6. Size classes and the measured-memory exception remain in `PermitQueue`, for fairness beside long queries. A lost round costs three messages per worker; if that shows, wait at the most loaded worker first.
+
+## A livelock
+
+`PermitSimulationTest` failed once in a rerun, because the client released its permits in the order of a hash table, which no seed fixes. With a fixed order, 3 of 470 seeds never finished.
+Two queries of one role each held the permit of the worker that they had waited for. That permit counts toward the role, so each worker put another role's blocked waiter before the second query, and refused it.
+Both then deferred, were granted the other worker, and repeated this. Their deferred permits kept all later queries waiting.
+
+| Option | Outcome |
+|---|---|
+| Count only started queries in the order | Not built. One release could then grant several permits to one role in a row |
+| Hold permits while waiting, after some rounds | Not built. It brings back the waiting holder |
+| A random delay after each refusal, whose bound doubles from 1 ms to 500 ms | Chosen. All 931 seeds finish. Its effect on a saturated cluster was not measured |

@@ -12,10 +12,11 @@ import io.nyala.worker.proto.PermitResponse;
 import io.nyala.worker.proto.ResourceRequest;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,8 @@ import java.util.concurrent.TimeUnit;
  */
 public final class PermitClient implements AutoCloseable {
     private static final Duration TIMEOUT = PermitServer.POLL_INTERVAL.multipliedBy(2);
+    private static final long MIN_BACKOFF_NANOS = 1_000_000;
+    private static final long MAX_BACKOFF_NANOS = 500_000_000;
 
     private record Target(WorkerInfo worker, long stateBytes) {}
 
@@ -40,12 +43,19 @@ public final class PermitClient implements AutoCloseable {
     private final CompletableFuture<Void> grantFuture = new CompletableFuture<>();
     /** The connections on which a permit may be held, queued or deferred. */
     @GuardedBy("this")
-    private final Map<Target, Connection> connections = new HashMap<>();
+    private final Map<Target, Connection> connections = new LinkedHashMap<>();
 
     private final Set<Target> silentTargets = ConcurrentHashMap.newKeySet();
 
     @GuardedBy("this")
     private boolean isClosed;
+
+    @GuardedBy("this")
+    private final SplittableRandom random;
+
+    /** The longest delay after the next refusal. */
+    @GuardedBy("this")
+    private long backoffNanos;
 
     private volatile boolean holdsPermit;
 
@@ -59,6 +69,7 @@ public final class PermitClient implements AutoCloseable {
         this.waitStartMicros = defersPermits ? waitStartMicros : 0;
         this.transport = transport;
         this.resources = resources;
+        random = new SplittableRandom(resources.getPermitId());
     }
 
     /** Returns a future that completes once each of the workers has granted its permit. Call it once. */
@@ -105,8 +116,21 @@ public final class PermitClient implements AutoCloseable {
                     releasePermit(targets.get(index), true);
                 }
             }
-            awaitTarget(targets.get(refusedIndex), targets);
+            runAfterBackoff(() -> awaitTarget(targets.get(refusedIndex), targets));
         });
+    }
+
+    /**
+     * A permit counts toward its owner's share as soon as it is granted. So two queries that each hold one can be refused each
+     * other's, and swap them without end unless their rounds drift apart.
+     */
+    private void runAfterBackoff(Runnable step) {
+        long delayNanos;
+        synchronized (this) {
+            delayNanos = random.nextLong(backoffNanos + 1);
+            backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+        }
+        transport.getControlLoop().schedule(Duration.ofNanos(delayNanos), step);
     }
 
     private void awaitTarget(Target target, List<Target> targets) {

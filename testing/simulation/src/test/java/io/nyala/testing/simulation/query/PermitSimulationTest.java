@@ -55,6 +55,14 @@ class PermitSimulationTest {
         runRandomQueries();
     }
 
+    /** Without a backoff, these seeds lead to two queries of one role that exchange their permits in every round. */
+    @ParameterizedTest
+    @ValueSource(longs = {57, 79, 349})
+    void queriesThatAreRefusedEachOthersPermitsRun(long seed) {
+        startCluster(seed);
+        runRandomQueries();
+    }
+
     /** Queries of both levels wait when the cluster raises its level. */
     @RepeatedTest(40)
     void queriesOfBothFeatureLevelsRun(RepetitionInfo repetition) {
