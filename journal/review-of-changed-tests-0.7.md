@@ -43,3 +43,4 @@ The replacement had allowed 70 s, and an error on any 5 of 20 seeds. It now allo
 | The tests of feature levels below 7 | Deleted with their code | A worker accepts no client below that level. `ReplicaReportsTest` checks the refusal of an earlier subscriber |
 | `RollingRestartTest` | Only from 0.6 | It now checks joins and aggregates after each worker's restart |
 | `DenseSelectionTest` | Deleted with its class | |
+| `RollupEquivalenceTest`, in a later commit | A second noise column | Sound. The files only become large enough for an automatic rollup to be proposed. The test still requires that it is used, with the same assertions. The sizes in the commit message were not measured again |
