@@ -48,3 +48,17 @@ All servers were on loopback, and the issuer, the Iceberg catalog and the S3 sto
 | Parquet | 26 trees from DuckDB, pyarrow and an export, or with the names of Spark, Trino and Delta Lake. A load, an import and an external table agree on each |
 | Paths | Nine arguments and settings and `IMPORT FILES` refuse a URL. `a:b`, `2026-01-10T12:00:00/x` and `./s3:/x` work |
 | The first start | The steps of deployment.md with TLS, three replicas and two workers, without systemd. A restart with the leftover `bootstrap` of 0.6 serves |
+| Others | The demo, the web page's test in Chromium, the psqlODBC test and `AttemptChargeTest` |
+| The history checker on 88dc4e1a | Seed 1, four workers, 8 kills, pauses and partitions in 188 s: 2,763 reads, 1,366 acknowledged writes and no violation, so no `P4.late_error` |
+
+An earlier run of that checker failed with `P6.recovery`: its three paused nodes drained in the second in which the shell that had started it exited. That fits the SIGHUP which an orphaned process group with stopped members gets.
+The run above has the same seed, and stayed in the foreground.
+
+`ParquetTreeTest` also showed a wrong answer that is unrelated to these fixes: the cache of plan templates applied a filter to both references of a `WITH` query. It passes since 347fd2da.
+
+## Cost of the search for totals
+
+A load of 150,000 rows with 60 columns of signed numbers, the worst case for its filter, took these processor seconds in the client, in three alternating runs on a busy machine:
+4.0 to 5.2 in 0.6, 5.0 to 5.3 with the first and last record as candidates, and 5.2 to 6.2 with the others too.
+
+Not tried: LDAP beyond its tests, a private certificate authority, a real container, the heap of loads with very many leaves (runtime-1841), and the web page by hand.
