@@ -2,6 +2,9 @@ package io.nyala.daemon.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.locks.Lock;
+import org.junit.platform.commons.support.ReflectionSupport;
+import io.nyala.runtime.admission.AdmissionController;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.daemon.session.LocalSession;
 import io.nyala.execution.ExecutionConfig;
@@ -36,7 +39,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PartitionListingTest {
     private static final int TABLE_ID = MetadataSnapshot.FIRST_OBJECT_ID;
 
-    /** AdmissionControllerTest covers when a slot is granted. Here the controller's monitor suspends the request for it. */
+    /** AdmissionControllerTest covers when a slot is granted. Here the controller's lock suspends the request for it. */
     @ParameterizedTest
     @CsvSource({"100, false", "5000, true"})
     void onlyALongListingRequestsASlot(int partitionCount, boolean isRequestExpected, @TempDir Path directory)
@@ -63,13 +66,14 @@ class PartitionListingTest {
                 }
             });
 
-            synchronized (coordinator.getQueryRunner().getAdmission()) {
+            Lock lock = (Lock) ReflectionSupport.tryToReadFieldValue(AdmissionController.class.getDeclaredField("lock"), coordinator.getQueryRunner().getAdmission()).get();
+ lock.lock();
+ try {
                 Thread thread = Thread.ofPlatform().daemon().start(listing);
                 while (!listing.isDone() && !isRequestingSlot(thread)) {
                     Thread.sleep(10);
                 }
-                assertThat(isRequestingSlot(thread)).isEqualTo(isRequestExpected);
-            }
+                assertThat(isRequestingSlot(thread)).isEqualTo(isRequestExpected); } finally { lock.unlock(); }
 
             assertThat(listing.get()).isEqualTo(partitionCount);
         }
