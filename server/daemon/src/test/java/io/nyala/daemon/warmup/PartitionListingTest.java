@@ -2,9 +2,6 @@ package io.nyala.daemon.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.locks.Lock;
-import org.junit.platform.commons.support.ReflectionSupport;
-import io.nyala.runtime.admission.AdmissionController;
 import io.nyala.coordinator.Coordinator;
 import io.nyala.daemon.session.LocalSession;
 import io.nyala.execution.ExecutionConfig;
@@ -21,6 +18,7 @@ import io.nyala.metadata.file.NewFile;
 import io.nyala.metadata.statistics.WriteStatistics;
 import io.nyala.rpc.config.TransportConfig;
 import io.nyala.rpc.netty.NettyTransport;
+import io.nyala.runtime.admission.AdmissionController;
 import io.nyala.storage.LocalFileStore;
 import io.nyala.vector.type.DataType;
 import java.nio.file.Path;
@@ -28,11 +26,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** SHOW PARTITIONS on a coordinator inside this process, whose metadata is in memory. */
 @Timeout(120)
@@ -66,14 +66,20 @@ class PartitionListingTest {
                 }
             });
 
-            Lock lock = (Lock) ReflectionSupport.tryToReadFieldValue(AdmissionController.class.getDeclaredField("lock"), coordinator.getQueryRunner().getAdmission()).get();
- lock.lock();
- try {
+            Lock lock = (Lock) ReflectionSupport.tryToReadFieldValue(
+                            AdmissionController.class.getDeclaredField("lock"),
+                            coordinator.getQueryRunner().getAdmission())
+                    .get();
+            lock.lock();
+            try {
                 Thread thread = Thread.ofPlatform().daemon().start(listing);
                 while (!listing.isDone() && !isRequestingSlot(thread)) {
                     Thread.sleep(10);
                 }
-                assertThat(isRequestingSlot(thread)).isEqualTo(isRequestExpected); } finally { lock.unlock(); }
+                assertThat(isRequestingSlot(thread)).isEqualTo(isRequestExpected);
+            } finally {
+                lock.unlock();
+            }
 
             assertThat(listing.get()).isEqualTo(partitionCount);
         }
