@@ -202,6 +202,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Scale 10 on 250 machines](fleet-at-scale-10.md)
 - [The peak rate and the live mix on 250 machines](fleet-peak-rate.md)
 - [The figures of release 0.5 on 250 machines](fleet-release-0.5.md)
+- [Runs on 64 machines](quarter-runs.md)
 - [What release 0.5 costs a user of none of its features](cost-of-release-0.5.md)
 - [Where a query's time goes](where-time-goes.md)
 - [What the fixes of 0.6 cost](cost-of-release-0.6.md)
@@ -213,6 +214,7 @@ One file per design decision: the problem, every option with its figures, and wh
 - [Checking SQL results against PostgreSQL](sql-oracles.md)
 - [The history checker](history-checker.md)
 - [Tests with the shipped defaults](shipped-defaults-in-tests.md)
+- [The state of the work on 0.7](state-of-0.7.md)
 - [The state of the correctness work for 0.6](state-of-0.6.md)
 - [The promise check of 0.6](promise-check-0.6.md)
 - [The check of the fixes of leaks and wrong loads in 0.7](leak-and-load-check.md)

@@ -52,3 +52,5 @@ coordinator of 0.5. It refuses the two messages of 0.4 that it would otherwise m
 and a subscription to replica reports without deltas.
 
 The checks that decide a replay stay, and so do those of `SqlFunction` and `LiteralBinder`, which read stored functions.
+
+**Checked** once by hand, on three workers of 0.5. An upgraded worker stayed at 503 with the reason, while the others read and wrote. After a full stop the level rose to 7 and then to 8, with all rows.
