@@ -43,7 +43,7 @@ public final class TrainingRun {
     private static final int WORKER_COUNT = 4;
     private static final int ROUND_COUNT = 5;
     private static final int LARGE_QUERY_ROUND_COUNT = 20;
-    private static final int SMALL_QUERY_ROUND_COUNT = 150;
+    private static final int SMALL_QUERY_ROUND_COUNT = 80;
     private static final int SMALL_QUERIES_PER_ROUND = 60;
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 

@@ -22,12 +22,17 @@ class TlsWarmUpTest {
         AtomicBoolean hasReachedSecondRound = new AtomicBoolean();
         WarmUp.Activity activity = new WarmUp.Activity() {
             @Override
+            public boolean isConnecting() {
+                return false;
+            }
+
+            @Override
             public boolean isBusy() {
                 return false;
             }
 
             @Override
-            public boolean hasRunFragments() {
+            public boolean hasSteadyWork() {
                 hasReachedSecondRound.set(true);
                 return true;
             }

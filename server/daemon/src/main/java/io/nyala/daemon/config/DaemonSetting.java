@@ -379,14 +379,14 @@ public record DaemonSetting<T>(
             ValueParsers.createIntegerParser(0, 10_000),
             "40",
             EnumSet.of(WORKER),
-            "How often a starting worker runs its sample queries on private tables. They pause while it has real queries. A local cluster sets 1.");
+            "How often a starting worker runs its sample queries on private tables. Steady traffic ends the large ones and pauses the small ones. A local cluster sets 1.");
     public static final DaemonSetting<Duration> WARM_UP_TIMEOUT = define(
             "warm-up-timeout",
             "DURATION",
             ValueParsers::parseDuration,
             "5s",
             EnumSet.of(WORKER),
-            "The time after which a worker joins the cluster and warms up further in idle time. The first round always comes first.");
+            "The time after which a worker joins the cluster and warms up further in the background. The first round always comes first.");
     public static final DaemonSetting<Duration> DRAIN_TIMEOUT = define(
             "drain-timeout",
             "DURATION",

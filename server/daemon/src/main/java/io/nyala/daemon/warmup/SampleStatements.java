@@ -22,12 +22,6 @@ public final class SampleStatements {
             .filter(Pattern.compile("\\A(--.*\n)*(SELECT|WITH) ").asPredicate())
             .toList();
 
-    /** The STATEMENTS before the first query. */
-    static final List<String> SETUP_STATEMENTS = STATEMENTS.subList(0, STATEMENTS.indexOf(QUERIES.getFirst()));
-
-    /** The STATEMENTS after SETUP_STATEMENTS. */
-    static final List<String> FIRST_ROUND_STATEMENTS = STATEMENTS.subList(SETUP_STATEMENTS.size(), STATEMENTS.size());
-
     /** They enlarge a table of STATEMENTS, and create the tables of LARGE_QUERIES. */
     public static final List<String> LARGE_INSERTS = readStatements("more-rows.sql");
 

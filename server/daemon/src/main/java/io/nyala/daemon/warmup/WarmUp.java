@@ -9,12 +9,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,14 +28,17 @@ public final class WarmUp implements AutoCloseable {
         /** Whether the worker has other work now, or had some since the previous call. */
         boolean isBusy();
 
-        /** Whether it has scanned enough rows to compile the kernels, with the profiles of real data. */
-        boolean hasRunFragments();
+        /** Whether its handshakes with its peers are in progress, from which the warm-up would take most of a processor. */
+        boolean isConnecting();
+
+        /** Whether it has had more than a few queries, such as a readiness check. */
+        boolean hasSteadyWork();
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration FIRST_ROUND_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Queries that arrive at shorter intervals keep the warm-up paused. */
+    /** Queries that arrive at shorter intervals keep the small queries paused. */
     private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(200);
 
     /** A worker that is too busy to finish the rounds in this time has compiled its code for real queries. */
@@ -55,10 +55,9 @@ public final class WarmUp implements AutoCloseable {
     private final int roundCount;
     private final Activity activity;
     private final Thread thread;
-    private volatile boolean isBeforeJoin = true;
     private volatile boolean isClosed;
 
-    /** Confined to thread. Excludes the queries of runSmallQueriesUntilJoin. */
+    /** Confined to thread. */
     private int statementCount;
 
     private WarmUp(Path directory, int roundCount, @Nullable SSLContext tlsContext, Activity activity) {
@@ -69,7 +68,7 @@ public final class WarmUp implements AutoCloseable {
 
     /**
      * Returns after the first round, which links the code, and at the latest when all rounds are done or timeout has
-     * passed. The remaining rounds then run whenever the worker is idle, until the result is closed.
+     * passed. The remaining rounds then run in the background, until the result is closed.
      * Uses and then deletes directory. A failure, such as a full disk, is logged: a cold worker is still a worker.
      */
     public static WarmUp startRounds(
@@ -77,12 +76,8 @@ public final class WarmUp implements AutoCloseable {
             throws InterruptedException {
         WarmUp warmUp = new WarmUp(directory, roundCount, tlsContext, activity);
         warmUp.thread.start();
-        try {
-            if (warmUp.firstRoundEnded.await(FIRST_ROUND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-                warmUp.thread.join(timeout.minusNanos(System.nanoTime() - warmUp.startNanos));
-            }
-        } finally {
-            warmUp.isBeforeJoin = false;
+        if (warmUp.firstRoundEnded.await(FIRST_ROUND_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+            warmUp.thread.join(timeout.minusNanos(System.nanoTime() - warmUp.startNanos));
         }
         return warmUp;
     }
@@ -101,79 +96,41 @@ public final class WarmUp implements AutoCloseable {
 
     private void runCluster(Path directory, @Nullable SSLContext tlsContext) {
         try (PrivateCluster cluster = new PrivateCluster(directory)) {
-            runSessions(cluster.startWorkers(tlsContext));
+            List<Connection> connections = cluster.startWorkers(tlsContext);
+            executeStatements(connections, SampleStatements.STATEMENTS, () -> !isClosed);
+            firstRoundEnded.countDown();
+            runQueryRounds(connections);
+            runSmallQueryRounds(connections);
             LOG.info(
                     "Warmed up with {} statements in {} ms",
                     statementCount,
                     (System.nanoTime() - startNanos) / 1_000_000);
-        } catch (IOException
-                | SQLException
-                | InterruptedException
-                | ExecutionException
-                | UncheckedIOException
-                | NyalaException e) {
+        } catch (IOException | SQLException | UncheckedIOException | NyalaException e) {
             LOG.warn("The warm-up failed, so the first queries will be slower", e);
         } finally {
             firstRoundEnded.countDown();
         }
     }
 
-    private void runSessions(List<Connection> connections)
-            throws SQLException, InterruptedException, ExecutionException {
-        executeStatements(connections, SampleStatements.SETUP_STATEMENTS);
-        int spareCount = roundCount == 1
-                ? 0
-                : Math.clamp(Runtime.getRuntime().availableProcessors() - 2L, 0, connections.size() - 2);
-        List<Connection> roundSessions = connections.subList(0, connections.size() - spareCount);
-        try (ExecutorService executor = Executors.newCachedThreadPool(
-                Thread.ofPlatform().daemon().name("warm-up-", 1).factory())) {
-            List<Future<Integer>> spareSessions = connections.stream()
-                    .skip(roundSessions.size())
-                    .map(connection -> executor.submit(() -> runSmallQueriesUntilJoin(connection)))
-                    .toList();
-            try {
-                executeStatements(roundSessions, SampleStatements.FIRST_ROUND_STATEMENTS);
-                firstRoundEnded.countDown();
-                runQueryRounds(roundSessions);
-            } finally {
-                isBeforeJoin = false;
-            }
-            for (Future<Integer> session : spareSessions) {
-                session.get();
-            }
-        }
-        runSmallQueryRounds(connections);
-    }
-
-    /** Uses a processor that would be idle until the worker joins. Returns the number of queries. */
-    private int runSmallQueriesUntilJoin(Connection connection) throws SQLException {
-        SampleStatements.executeStatement(connection, "SET query_cache = off");
-        int queryCount = 0;
-        while (isBeforeJoin) {
-            SampleStatements.executeSmallQuery(connection, queryCount++);
-        }
-        return queryCount;
-    }
-
+    /** A real query would wait long for one of these statements, so steady work ends them. */
     private void runQueryRounds(List<Connection> connections) throws SQLException {
-        for (int roundIndex = 1;
-                roundIndex < roundCount && !activity.hasRunFragments() && waitUntilIdle();
-                roundIndex++) {
+        BooleanSupplier mayContinue = () -> waitWhile(activity::isConnecting) && !activity.hasSteadyWork();
+        for (int roundIndex = 1; roundIndex < roundCount && mayContinue.getAsBoolean(); roundIndex++) {
             applySettings(connections, roundIndex);
             if (roundIndex == FIRST_LARGE_ROUND_INDEX) {
-                executeStatements(connections, SampleStatements.LARGE_INSERTS);
+                executeStatements(connections, SampleStatements.LARGE_INSERTS, mayContinue);
             }
-            executeStatements(connections, SampleStatements.QUERIES);
+            executeStatements(connections, SampleStatements.QUERIES, mayContinue);
             if (roundIndex >= FIRST_LARGE_ROUND_INDEX) {
-                executeStatements(connections, SampleStatements.LARGE_QUERIES);
+                executeStatements(connections, SampleStatements.LARGE_QUERIES, mayContinue);
             }
         }
     }
 
     private void runSmallQueryRounds(List<Connection> connections) throws SQLException {
-        for (int roundIndex = 1; roundIndex < roundCount && waitUntilIdle(); roundIndex++) {
+        for (int roundIndex = 1; roundIndex < roundCount && waitWhile(activity::isBusy); roundIndex++) {
             applySettings(connections, roundIndex);
-            for (int index = 0; index < SMALL_QUERIES_PER_ROUND && waitUntilIdle(); index++) {
+            for (int index = 0; index < SMALL_QUERIES_PER_ROUND && waitWhile(activity::isBusy); index++) {
                 SampleStatements.executeSmallQuery(
                         connections.get(statementCount % connections.size()), statementCount++);
             }
@@ -187,18 +144,18 @@ public final class WarmUp implements AutoCloseable {
     }
 
     /** The workers take turns as coordinator, so that each has files which the other must read through it. */
-    private void executeStatements(List<Connection> connections, List<String> statements) throws SQLException {
-        for (int index = 0; index < statements.size() && waitUntilIdle(); index++) {
+    private void executeStatements(List<Connection> connections, List<String> statements, BooleanSupplier mayContinue)
+            throws SQLException {
+        for (int index = 0; index < statements.size() && mayContinue.getAsBoolean(); index++) {
             SampleStatements.executeStatement(
                     connections.get(statementCount++ % connections.size()), statements.get(index));
         }
     }
 
     /** Returns false if the warm-up must end. */
-    private boolean waitUntilIdle() {
+    private boolean waitWhile(BooleanSupplier condition) {
         while (!isClosed && System.nanoTime() - startNanos < MAX_DURATION.toNanos()) {
-            // The worker waits for the first round, which therefore must not wait for the worker.
-            if (firstRoundEnded.getCount() > 0 || !activity.isBusy()) {
+            if (!condition.getAsBoolean()) {
                 return true;
             }
             LockSupport.parkNanos(BUSY_POLL_INTERVAL.toNanos());

@@ -8,6 +8,8 @@ import java.util.function.LongSupplier;
 
 /** Observes the queries that the real worker coordinates or executes. Confined to one thread. */
 public final class WorkerActivity implements WarmUp.Activity {
+    private static final int MAX_IGNORED_START_COUNT = 10;
+
     private final QueryRunner runner;
     private final QueryHistory history;
     private final LongSupplier finishedQueryCount;
@@ -35,8 +37,13 @@ public final class WorkerActivity implements WarmUp.Activity {
     }
 
     @Override
-    public boolean hasRunFragments() {
-        return runner.isWarm();
+    public boolean isConnecting() {
+        return isConnecting.getAsBoolean();
+    }
+
+    @Override
+    public boolean hasSteadyWork() {
+        return runner.getReceivedStartCount() > MAX_IGNORED_START_COUNT || history.getRunningQueryCount() > 1;
     }
 
     private long countEvents() {

@@ -16,7 +16,12 @@ class WarmUpTest {
     private static final int QUERY_COUNT = 11;
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
 
-    private record TestActivity(BooleanSupplier busyCheck, boolean hasRunFragments) implements WarmUp.Activity {
+    private record TestActivity(BooleanSupplier busyCheck, boolean hasSteadyWork) implements WarmUp.Activity {
+        @Override
+        public boolean isConnecting() {
+            return false;
+        }
+
         @Override
         public boolean isBusy() {
             return busyCheck.getAsBoolean();
@@ -60,7 +65,7 @@ class WarmUpTest {
             return true;
         };
 
-        WarmUp warmUp = WarmUp.startRounds(directory, 40, Duration.ZERO, null, new TestActivity(isBusy, false));
+        WarmUp warmUp = WarmUp.startRounds(directory, 40, Duration.ZERO, null, new TestActivity(isBusy, true));
         busyChecks.await();
         warmUp.close();
 
