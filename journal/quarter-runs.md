@@ -14,6 +14,7 @@
 The network is tunnelled and uses the machines' cores, with a round trip of at least 2 ms. Stolen time was 5 to 9% in the mean, and up to 57% on single machines. Rates are those of the fleet:
 lookups are scaled to the worker count, so "600" sends 420 queries a second, and heavy queries are 1.4% of them. **The p99 of all queries is therefore a heavy query here, and is not comparable with the fleet's.**
 "New" is `e5d70949`, which has neither plan templates, the new warm-up, nor the backoff of permits. Each row is one run of 60 s, or of 40 s at 60/s. The runs took 176 core-hours.
+A random 1% of the answers of the new build at 600/s and 1,200/s were checked: 883, and none was wrong. The other runs had at most 13 checked each.
 
 ### Rates
 
