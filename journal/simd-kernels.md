@@ -17,6 +17,9 @@ With these changes, the dense aggregates and the packed joins, against release 0
 | Both limited to AVX2 | 392 to 288 | 0.71 (0.70 to 0.76) |
 | DuckDB's files | 634 to 439 | 0.71 (0.67 to 0.73) |
 
+`freight templates --workers 3 --skip-old-days --warmup-rounds 6 --rounds 3` on a separate machine gave 510 ms (471 to 547) for release 0.6 and 370 ms (338 to 427) for `2f6e0893`, a ratio of **0.73**.
+With AVX2 it gave 504 and 388 ms, or 0.77. Those are three alternating runs each, without an AOT cache. A slice has exchanges, and small dashboards and drill-downs, which gain less.
+
 Each change against its parent, in seven or nine rounds.
 
 | Change | Mean query |
